@@ -31,11 +31,13 @@ func (b MixBound) GetTotal() time.Duration {
 	return b.Preparation + b.Stages + b.Disputes + b.Proofs + b.Budgets + b.Sources + b.Ending
 }
 
-// GetMixBound returns the bound for a first attempt with a quorum of honest shufflers and maliciousCount malicious ones.
+// GetMixBound returns the bound for a first attempt with a quorum of honest shufflers and maliciousCount malicious
+// ones.
 func GetMixBound(assumed MixAssumptions, maliciousCount int) (bound MixBound) {
 	t := timing.Timing{Step: assumed.Step, Stall: assumed.Stall, MaxFaultCount: assumed.Quorum - 1, IsLate: true}
 	gossipTime := t.GetStatusInterval() + 2*assumed.MessageDelay
-	proofTime, fileTime, verificationTime := timing.ProofStepCount*t.Step, t.GetQueueTime()+t.Step, verificationStepCount*t.Step
+	proofTime, fileTime, verificationTime := timing.ProofStepCount*t.Step, t.GetQueueTime()+t.Step,
+		verificationStepCount*t.Step
 	bound.Preparation = t.Step // Of the input list and of the transcript.
 	for count := maliciousCount; count > 0; count-- {
 		shufflerCount := assumed.Quorum + count
@@ -53,7 +55,8 @@ func GetMixBound(assumed MixAssumptions, maliciousCount int) (bound MixBound) {
 	// Either an attempt without malicious shufflers follows, or the last one counted above is valid.
 	// Each operator then combines the slice of its malicious shuffler again.
 	sliceTime := sliceStepCount * t.Step
-	honestAttempt := time.Duration(assumed.Quorum)*t.Step + max(t.GetBroadcastTime(assumed.Quorum-1), fileTime) + fileTime + verificationTime
+	honestAttempt := time.Duration(assumed.Quorum)*t.Step + max(t.GetBroadcastTime(assumed.Quorum-1), fileTime) +
+		fileTime + verificationTime
 	delayedSliceTime := sliceTime + t.GetQueueTime() + t.GetTurn() + time.Duration(t.MaxFaultCount)*t.Step/2
 	bound.Ending = 4*assumed.MessageDelay + max(honestAttempt+sliceTime, 2*delayedSliceTime+t.GetTurn()-verificationTime)
 	return bound

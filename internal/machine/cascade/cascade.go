@@ -259,7 +259,9 @@ func (c *Cascade) findActiveRound() *round {
 }
 
 func (c *Cascade) searchRounds(number uint64) (int, bool) {
-	return slices.BinarySearchFunc(c.rounds, number, func(r *round, number uint64) int { return cmp.Compare(r.number, number) })
+	return slices.BinarySearchFunc(c.rounds, number, func(r *round, number uint64) int {
+		return cmp.Compare(r.number, number)
+	})
 }
 
 func (c *Cascade) findRound(number uint64) *round {

@@ -20,8 +20,9 @@ const (
 	// A silent peer is awaited for this fraction of the work that its exclusion would discard.
 	restartCostDivisor = 4
 
-	// LateRoundAge is the time from the cutoff after which a round is late. Relays and resumed downloads make the usual
-	// round fast, but a delay that they cause is attributed to nobody. A late round disables both, so that GetMixBound holds.
+	// LateRoundAge is the time from the cutoff after which a round is late. Relays and resumed downloads make the
+	// usual round fast, but a delay that they cause is attributed to nobody. A late round disables both, so that
+	// GetMixBound holds.
 	LateRoundAge = 20 * time.Second
 	// MaxLateStep limits the step of a late round, which peers could lengthen by slowing probes and causing work.
 	MaxLateStep = 470 * time.Millisecond
@@ -64,7 +65,8 @@ func (p *pacer) followEpoch() {
 // updateTiming uses only what a quorum has achieved, or this operator itself. So an evenly slow
 // network gets long waits, and no minority can extend them.
 func (p *pacer) updateTiming() {
-	timeout, growth := max(p.peers.GetTimeout(), p.env.Network.MaxMessageDelay, stallDivisor*p.roundTrip), p.delays.GetGrowth()
+	timeout, growth := max(p.peers.GetTimeout(), p.env.Network.MaxMessageDelay, stallDivisor*p.roundTrip),
+		p.delays.GetGrowth()
 	minStep := max(timeout/minStepDivisor, p.meter.GetQuorumShuffleTime(p.input.RowCount), p.work.GetInitialStep())
 	step, isLate := max(minStep, p.meter.GetListTime(p.getRowsPerLink()), p.work.GetStep()), p.isLate(minStep)
 	if isLate {
@@ -93,7 +95,8 @@ func (p *pacer) getRowsPerLink() int {
 // and slow networks reach LateRoundAge without a fault, and need relays. Peers cannot lengthen minStep.
 func (p *pacer) isLate(minStep time.Duration) bool {
 	step := max(minStep, p.meter.GetShortestListTime(p.getRowsPerLink()))
-	return p.delays.GetGrowth() == 1 && timing.MinRateFraction*float64(step) <= float64(MaxLateStep) && p.getAge() >= LateRoundAge
+	return p.delays.GetGrowth() == 1 && timing.MinRateFraction*float64(step) <= float64(MaxLateStep) &&
+		p.getAge() >= LateRoundAge
 }
 
 // getStopTimeout returns exclusion.SilenceLimits.StopTimeout. A restart repeats the round's work, so a large round does

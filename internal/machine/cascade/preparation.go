@@ -46,7 +46,8 @@ func (c *Cascade) warmUpPredecessors(round uint64) {
 	var peers []int
 	shortRing, rosterRing := c.topology.listShortRing(round), recordlog.ListRosterRing(c.env, round)
 	for _, peer := range slices.Concat(listSenders(shortRing, 2), listSenders(rosterRing, 1)) {
-		if len(peers) == 0 || !slices.Contains(peers, peer) && c.topology.getRoundTrip(c.env.Self, peer) > roundTripTolerance {
+		if len(peers) == 0 || !slices.Contains(peers, peer) &&
+			c.topology.getRoundTrip(c.env.Self, peer) > roundTripTolerance {
 			peers = append(peers, peer)
 		}
 	}

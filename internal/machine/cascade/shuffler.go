@@ -31,7 +31,8 @@ func (s *shuffler) planOwnStage() {
 	successor := a.Order[(index+1)%len(a.Order)]
 	s.work.OfferFile(output, job.UrgencyCascade, successor)
 	s.work.OfferFile(a.GetLastList(), job.UrgencyLastList, successor)
-	if s.input.RowCount >= minLongListRowCount { // Its column A gives the idle cores of all later shufflers their shares to prepare.
+	// Its column A gives the idle cores of all later shufflers their shares to prepare.
+	if s.input.RowCount >= minLongListRowCount {
 		s.work.OfferFile(a.GetLastList(), job.UrgencyCascade, successor)
 	}
 	s.work.OfferFile(columnA, job.UrgencyColumn, a.Predecessors...)
@@ -72,7 +73,8 @@ func (s *shuffler) planOwnStage() {
 	if isInputSigned && shuffled.IsDone() {
 		own := s.attempt.GetNextSlot(s.input, parent, s.env.Self)
 		own.OutputList = shuffled.Hashes[0]
-		s.log.AnnounceRecord(recordlog.Record{Stage: &roundrecord.SignedStage{Stage: own, Signature: s.env.Keys.Sign(own.Statement())}}, parent)
+		s.log.AnnounceRecord(recordlog.Record{Stage: &roundrecord.SignedStage{Stage: own,
+			Signature: s.env.Keys.Sign(own.Statement())}}, parent)
 	} else if isInputSigned && shuffled.IsRejected() && parent != nil {
 		s.statuses.Complain(parent.StageID)
 	}
@@ -102,14 +104,16 @@ const minLongListRowCount = 200_000
 // shuffles its share of the link, and lost packets.
 func (s *shuffler) isReceivingLongList() bool {
 	index := slices.Index(s.attempt.Order, s.env.Self)
-	return s.input.RowCount >= minLongListRowCount && index >= max(s.attempt.CountStages(), 1) && !s.work.IsHeld(s.attempt.Lists[index])
+	return s.input.RowCount >= minLongListRowCount && index >= max(s.attempt.CountStages(), 1) &&
+		!s.work.IsHeld(s.attempt.Lists[index])
 }
 
 // planPrefetch starts the transfers and computations that need no signed chain.
 func (s *shuffler) planPrefetch() {
 	a, stages := &s.attempt, s.attempt.Last.GetLineage()
 	last := a.GetLastList()
-	s.downloads.Request(transfer.Download{File: last, Origin: last.Operator, Relay: s.relays.FindRelay(last.Operator, 0), IsFirstColumnOnly: s.isReceivingLongList()})
+	s.downloads.Request(transfer.Download{File: last, Origin: last.Operator, Relay: s.relays.FindRelay(last.Operator, 0),
+		IsFirstColumnOnly: s.isReceivingLongList()})
 	s.relays.PlanBypasses()
 	files := []job.File{a.Lists[0], last}
 	// A shuffler's link is free for its column A once its successor has signed.
@@ -130,7 +134,8 @@ func (s *shuffler) planPrefetch() {
 	}
 	for index, rows := range recordlog.ListSlices(last.RowCount, len(a.Order)) {
 		if s.sharers.ListSharers(a.Order, index).Contains(s.env.Self) {
-			s.work.PlanTask(workspace.TaskKey{Kind: workspace.PrepareShareTask, File: job.File{Scope: last.Scope, Slice: index}}, func(t *workspace.Task) job.Job {
+			key := workspace.TaskKey{Kind: workspace.PrepareShareTask, File: job.File{Scope: last.Scope, Slice: index}}
+			s.work.PlanTask(key, func(t *workspace.Task) job.Job {
 				t.Inputs = []job.File{last}
 				return job.PrepareShare{Task: t.Task, List: last, Slice: rows}
 			})

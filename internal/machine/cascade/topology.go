@@ -85,7 +85,9 @@ func (t *topology) listShortRing(number uint64) []int {
 		for _, operator := range ring[i:] {
 			shortest = min(shortest, t.getRoundTrip(ring[i-1], operator))
 		}
-		next := i + slices.IndexFunc(ring[i:], func(operator int) bool { return t.getRoundTrip(ring[i-1], operator) <= shortest+roundTripTolerance })
+		next := i + slices.IndexFunc(ring[i:], func(operator int) bool {
+			return t.getRoundTrip(ring[i-1], operator) <= shortest+roundTripTolerance
+		})
 		operator := ring[next]
 		copy(ring[i+1:], ring[i:next])
 		ring[i] = operator

@@ -55,14 +55,16 @@ func (v *verifier) isViable(c *recordlog.Chain) bool {
 		}
 	}
 	run := v.openRun(c)
-	return !run.isRejected && !run.isAbandoned && c.InputRoot == v.input.InputRoot && c.RowCount == v.input.RowCount && c.Lineage[0].InputList == v.input.List
+	return !run.isRejected && !run.isAbandoned && c.InputRoot == v.input.InputRoot && c.RowCount == v.input.RowCount &&
+		c.Lineage[0].InputList == v.input.List
 }
 
 // listHeldProvers returns the shufflers of c all of whose files are held.
 func (v *verifier) listHeldProvers(c *recordlog.Chain) (provers machine.OperatorSet) {
 	isMissing := func(d recordlog.SignedFile) bool { return d.Hash.IsZero() || v.work.GetHash(d.File) != d.Hash }
 	for index, s := range c.Lineage {
-		if !slices.ContainsFunc(c.ListProofFiles(index), isMissing) && (s != c.LinkedStage || v.work.GetHash(c.GetFile(job.ListFile)) == c.OutputList) {
+		if !slices.ContainsFunc(c.ListProofFiles(index), isMissing) &&
+			(s != c.LinkedStage || v.work.GetHash(c.GetFile(job.ListFile)) == c.OutputList) {
 			provers.Add(s.Operator)
 		}
 	}
@@ -73,7 +75,8 @@ func (v *verifier) listHeldProvers(c *recordlog.Chain) (provers machine.Operator
 func (v *verifier) planChain(c *recordlog.Chain) {
 	requestFile := func(d transfer.Download) sources.State {
 		// The last shuffler sends its proof after its list, of which it may have to send every copy.
-		isBehindList := d.Origin == c.Operator && d.File.Kind == job.ProofFile && v.work.GetHash(c.GetFile(job.ListFile)) != c.OutputList
+		isBehindList := d.Origin == c.Operator && d.File.Kind == job.ProofFile &&
+			v.work.GetHash(c.GetFile(job.ListFile)) != c.OutputList
 		d.IsOptional = c != v.attempt.GetChain() || isBehindList
 		return v.downloads.Request(d)
 	}
@@ -128,9 +131,11 @@ func (v *verifier) openGate(c *recordlog.Chain) (job.GatedList, error) {
 
 // planVerification gives the verifier each linked proof whose files are held.
 func (v *verifier) planVerification(c *recordlog.Chain, heldProvers machine.OperatorSet) {
-	t := v.work.PlanTask(workspace.TaskKey{Kind: workspace.VerifyTask, File: c.GetChainFile(job.ProofFile, 0)}, func(t *workspace.Task) job.Job {
+	key := workspace.TaskKey{Kind: workspace.VerifyTask, File: c.GetChainFile(job.ProofFile, 0)}
+	t := v.work.PlanTask(key, func(t *workspace.Task) job.Job {
 		t.Inputs = []job.File{v.getInputFile(), c.GetFile(job.ListFile)}
-		return job.VerifyChain{Task: t.Task, Last: c.Stage, FirstList: t.Inputs[0], LastList: t.Inputs[1], Hint: c.GetHintFile()}
+		return job.VerifyChain{Task: t.Task, Last: c.Stage, FirstList: t.Inputs[0], LastList: t.Inputs[1],
+			Hint: c.GetHintFile()}
 	})
 	v.openRun(c).isRejected = t.IsRejected()
 	if t.IsDone() {
@@ -168,9 +173,10 @@ func (v *verifier) acceptVerdict(c *recordlog.Chain, t *workspace.Task) {
 func (v *verifier) planProofEvidence(c *recordlog.Chain) {
 	for index, s := range c.Lineage {
 		if v.openRun(c).isRejected && c.IsLinked(index) {
-			v.work.PlanEvidence(c.GetChainFile(job.ProofFile, s.Operator), s.Operator, c.ListVerifierInputs(index, v.getInputFile()), func() roundrecord.Evidence {
-				return roundrecord.NewBadShuffleProofEvidence(c.ListStages(), *c.Proofs[index])
-			})
+			v.work.PlanEvidence(c.GetChainFile(job.ProofFile, s.Operator), s.Operator,
+				c.ListVerifierInputs(index, v.getInputFile()), func() roundrecord.Evidence {
+					return roundrecord.NewBadShuffleProofEvidence(c.ListStages(), *c.Proofs[index])
+				})
 		}
 	}
 }

@@ -36,12 +36,15 @@ func (w *waiter) awaitStage() {
 func (w *waiter) planPublication(sender *recordlog.LinkedStage, receiver int) bool {
 	list := sender.GetFile(job.ListFile)
 	return w.awaitList(sender, sender.Operator, receiver) &&
-		w.work.PlanEvidence(list, sender.Operator, []job.File{list}, func() roundrecord.Evidence { return roundrecord.NewBadListEvidence(sender.Record) })
+		w.work.PlanEvidence(list, sender.Operator, []job.File{list}, func() roundrecord.Evidence {
+			return roundrecord.NewBadListEvidence(sender.Record)
+		})
 }
 
 // awaitList reports whether the list of s is held. Its origin is in dispute with opponent.
 func (w *waiter) awaitList(s *recordlog.LinkedStage, origin, opponent int) bool {
-	// The other operators share what all offers leave. Malicious operators could accumulate offers to them, and starve honest transfers later.
+	// The other operators share what all offers leave. Malicious operators could accumulate offers to them, and starve
+	// honest transfers later.
 	w.work.OfferFile(s.GetFile(job.ListFile), job.UrgencyProof, opponent)
 	return w.awaitFile(w.disputes.NewDownload(s, origin, opponent))
 }

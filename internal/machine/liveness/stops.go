@@ -29,7 +29,8 @@ func getHeartbeatInterval(isFrequent bool) time.Duration {
 }
 
 // HasStopped reports whether the frequent heartbeats of operator have stopped, here and at nearly every peer whose
-// own still arrive. The exceptions are at most half of a minority, so malicious peers and one stalled link cannot make it true.
+// own still arrive. The exceptions are at most half of a minority, so malicious peers and one stalled link cannot
+// make it true.
 func (d *Detector) HasStopped(operator int) bool {
 	timeout := stopGapFactor * (d.medianGap - heartbeatInterval + frequentHeartbeatInterval)
 	return d.peers[operator].isFrequent && d.GetIdleTime(operator) > max(timeout, minIdleTime) && d.selectPeers(func(observer int) bool {

@@ -54,7 +54,8 @@ func (d *Decryption) planCombination(s *sliceRun, output job.File) {
 				s.usePlainShare(operator)
 			}
 		}
-		if s.sharers.Contains(operator) || s.sharers == 0 && (d.isShareExpected(s, operator) && !d.hasSharerFailed(s, operator) || s.isRacing) {
+		if s.sharers.Contains(operator) || s.sharers == 0 &&
+			(d.isShareExpected(s, operator) && !d.hasSharerFailed(s, operator) || s.isRacing) {
 			d.requestShare(s, operator)
 		}
 	}
@@ -69,7 +70,8 @@ func (d *Decryption) planCombination(s *sliceRun, output job.File) {
 				d.Work.OfferFile(output, job.UrgencyPlaintext, recordlog.ListRosterRing(d.Env, d.chain.Round)...)
 			}
 			s.hasSkippedProofs = s.GetCombiner() == d.Env.Self && !s.isInDoubt && s.sharers&*d.InvalidSharers == 0
-			return job.CombineSlice{Task: t.Task, Last: d.chain.Stage, List: list, Slice: s.Slice, Shares: shares, Keys: maps.Clone(s.keys),
+			return job.CombineSlice{Task: t.Task, Last: d.chain.Stage, List: list, Slice: s.Slice, Shares: shares,
+				Keys:   maps.Clone(s.keys),
 				Output: output, SkipsProofs: s.hasSkippedProofs}
 		})
 	}
@@ -82,7 +84,8 @@ func (d *Decryption) requestAllShares(s *sliceRun) {
 // areSharersLate reports whether a stall timeout has passed since a quorum opened their gates. A large
 // round waits half a step, because the requested shares would not be ready sooner.
 func (d *Decryption) areSharersLate() bool {
-	return d.gatedOperators.Len() >= d.Env.Quorum() && d.sinceSharersGated.GetElapsed(d.Timing.Now) > max(d.Timing.Stall, d.Timing.Step/2)
+	return d.gatedOperators.Len() >= d.Env.Quorum() &&
+		d.sinceSharersGated.GetElapsed(d.Timing.Now) > max(d.Timing.Stall, d.Timing.Step/2)
 }
 
 // selectSharers returns a quorum of operators that have announced a share, or none.
@@ -139,7 +142,8 @@ func (d *Decryption) planShareEvidence(s *sliceRun) {
 	for operator := range s.rejectedSharers.All() {
 		// One slice suffices. Checking each would occupy the cores for longer than a wait budget.
 		if slices.ContainsFunc(d.Work.ListTasks(), func(t *workspace.Task) bool {
-			isShareEvidence := t.Key.Kind == workspace.EvidenceTask && t.Key.File.Kind == job.ShareFile && t.Key.File.Operator == operator
+			isShareEvidence := t.Key.Kind == workspace.EvidenceTask && t.Key.File.Kind == job.ShareFile &&
+				t.Key.File.Operator == operator
 			return isShareEvidence && t.Key.File != s.GetFile(job.ShareFile, operator) && !t.IsDone()
 		}) {
 			continue
@@ -147,8 +151,12 @@ func (d *Decryption) planShareEvidence(s *sliceRun) {
 		file := s.GetFile(job.ShareFile, operator)
 		d.Downloads.RequestFromProducer(file)
 		share := d.findShareRecord(s, operator)
-		newEvidence := func() roundrecord.Evidence { return roundrecord.NewBadSliceShareEvidence(d.chain.ListStages(), *share) }
-		if share != nil && d.Work.PlanEvidence(file, operator, []job.File{d.chain.GetFile(job.ListFile), file}, newEvidence) && !s.readmittedSharers.Contains(operator) {
+		newEvidence := func() roundrecord.Evidence {
+			return roundrecord.NewBadSliceShareEvidence(d.chain.ListStages(), *share)
+		}
+		isRefuted := share != nil && d.Work.PlanEvidence(file, operator, []job.File{d.chain.GetFile(job.ListFile), file},
+			newEvidence)
+		if isRefuted && !s.readmittedSharers.Contains(operator) {
 			s.readmittedSharers.Add(operator)
 			s.rejectedSharers &^= machine.NewOperatorSet(operator)
 		}

@@ -102,7 +102,8 @@ func (d *Decryption) PlanBeforeGate() {
 	}
 }
 
-// Plan decrypts all slices of list. If needsOutput is set, it returns the round's transcript once they have passed their checks.
+// Plan decrypts all slices of list. If needsOutput is set, it returns the round's transcript once they have passed
+// their checks.
 func (d *Decryption) Plan(list job.GatedList, needsOutput bool) *job.SetMix {
 	d.list = list
 	d.updateAnnouncers()
@@ -126,7 +127,8 @@ func (d *Decryption) Plan(list job.GatedList, needsOutput bool) *job.SetMix {
 		return nil
 	}
 	// Sorting overlaps the checks. The key ties its result to the plaintexts that it read.
-	sorted := d.Work.PlanTask(workspace.TaskKey{Kind: workspace.SortTask, Content: sha256.Sum256(hashes)}, func(t *workspace.Task) job.Job {
+	key := workspace.TaskKey{Kind: workspace.SortTask, Content: sha256.Sum256(hashes)}
+	sorted := d.Work.PlanTask(key, func(t *workspace.Task) job.Job {
 		t.Inputs = files
 		return job.SortOutputs{Task: t.Task, Plaintexts: files}
 	})
@@ -141,7 +143,8 @@ func (d *Decryption) Plan(list job.GatedList, needsOutput bool) *job.SetMix {
 }
 
 // newTranscript returns nil if a file of the transcript is missing.
-func (d *Decryption) newTranscript(decrypted []roundrecord.DecryptedSlice, plaintexts []job.File, outputRoot protocol.Hash) *job.SetMix {
+func (d *Decryption) newTranscript(decrypted []roundrecord.DecryptedSlice, plaintexts []job.File,
+	outputRoot protocol.Hash) *job.SetMix {
 	mix := roundrecord.Mix{Stages: d.chain.ListSignedStages(), Proofs: d.chain.ListProofs(), Slices: decrypted}
 	var hashes []protocol.Hash
 	for _, entry := range mix.ListFiles() {
@@ -158,9 +161,10 @@ func (d *Decryption) newTranscript(decrypted []roundrecord.DecryptedSlice, plain
 func (d *Decryption) planSlice(s *sliceRun) (job.File, []roundrecord.CheckShare) {
 	d.planRequestedShare(s, d.planOwnKey(s), d.listKeyReaders())
 	for _, share := range s.invalidCheckShares {
-		d.Work.PlanEvidence(s.GetFile(job.ShareFile, 0), share.Operator, []job.File{d.list.GetFile()}, func() roundrecord.Evidence {
-			return roundrecord.NewBadCheckShareEvidence(d.chain.ListStages(), share)
-		})
+		d.Work.PlanEvidence(s.GetFile(job.ShareFile, 0), share.Operator, []job.File{d.list.GetFile()},
+			func() roundrecord.Evidence {
+				return roundrecord.NewBadCheckShareEvidence(d.chain.ListStages(), share)
+			})
 	}
 	combiner, own := s.GetCombiner(), s.GetFile(job.PlaintextFile, d.Env.Self)
 	if combiner != d.Env.Self && !d.Work.IsHeld(own) {
@@ -187,7 +191,9 @@ func (d *Decryption) planSlice(s *sliceRun) (job.File, []roundrecord.CheckShare)
 	shares, isWrong := d.planCheck(s, own)
 	// Peers that have other plaintexts may never answer the check row of these.
 	isContested := shares == nil && d.Work.IsHeld(own) &&
-		slices.ContainsFunc(s.CheckShares, func(share roundrecord.CheckShare) bool { return share.Plaintexts != d.Work.GetHash(own) })
+		slices.ContainsFunc(s.CheckShares, func(share roundrecord.CheckShare) bool {
+			return share.Plaintexts != d.Work.GetHash(own)
+		})
 	if s.hasSkippedProofs && (isWrong || isContested) {
 		s.isInDoubt = true
 		d.Work.DropFile(own)
@@ -205,7 +211,8 @@ func (d *Decryption) isCombiningForPeers() bool {
 	if index < 0 {
 		return false
 	}
-	t := d.Work.FindTask(workspace.TaskKey{Kind: workspace.CombineTask, File: d.slices[index].GetFile(job.PlaintextFile, d.Env.Self)})
+	t := d.Work.FindTask(workspace.TaskKey{Kind: workspace.CombineTask,
+		File: d.slices[index].GetFile(job.PlaintextFile, d.Env.Self)})
 	return t.IsRunning() && !slices.ContainsFunc(t.Inputs, func(file job.File) bool { return !d.Work.IsHeld(file) })
 }
 
@@ -240,14 +247,18 @@ func (d *Decryption) planCheck(s *sliceRun, file job.File) (shares []roundrecord
 // planCheckRow sums the check row while the plaintexts arrive. The task's key has their claimed
 // hash, so planCheck finds the result only if the complete file has that hash.
 func (d *Decryption) planCheckRow(plaintexts job.Plaintexts) *workspace.Task {
-	if d.Work.FindTask(workspace.TaskKey{Kind: workspace.CheckSliceTask, File: plaintexts.File, Content: plaintexts.Hash}) == nil && d.isCombiningForPeers() {
+	if d.Work.FindTask(workspace.TaskKey{Kind: workspace.CheckSliceTask, File: plaintexts.File,
+		Content: plaintexts.Hash}) == nil && d.isCombiningForPeers() {
 		return nil // Only this operator waits for its checks.
 	}
 	return d.planCheckSlice(plaintexts, 0, nil)
 }
 
-func (d *Decryption) planCheckSlice(plaintexts job.Plaintexts, checkers machine.OperatorSet, shares []roundrecord.CheckShare) *workspace.Task {
-	return d.Work.PlanTask(workspace.TaskKey{Kind: workspace.CheckSliceTask, File: plaintexts.File, Content: plaintexts.Hash, Operators: checkers}, func(t *workspace.Task) job.Job {
+func (d *Decryption) planCheckSlice(plaintexts job.Plaintexts, checkers machine.OperatorSet,
+	shares []roundrecord.CheckShare) *workspace.Task {
+	key := workspace.TaskKey{Kind: workspace.CheckSliceTask, File: plaintexts.File, Content: plaintexts.Hash,
+		Operators: checkers}
+	return d.Work.PlanTask(key, func(t *workspace.Task) job.Job {
 		t.Inputs = []job.File{d.list.GetFile(), plaintexts.File}
 		return job.CheckSlice{Task: t.Task, Plaintexts: plaintexts, Shares: shares}
 	})
@@ -260,12 +271,15 @@ func (d *Decryption) planCheckShare(s *sliceRun, plaintexts job.Plaintexts) {
 	}) {
 		return
 	}
-	answered := d.Work.PlanTask(workspace.TaskKey{Kind: workspace.CheckShareTask, File: s.GetFile(job.PlaintextFile, 0), Content: plaintexts.Hash}, func(t *workspace.Task) job.Job {
+	key := workspace.TaskKey{Kind: workspace.CheckShareTask, File: s.GetFile(job.PlaintextFile, 0),
+		Content: plaintexts.Hash}
+	answered := d.Work.PlanTask(key, func(t *workspace.Task) job.Job {
 		t.Inputs = []job.File{d.list.GetFile()}
 		return job.CreateCheckShare{Task: t.Task, Plaintexts: plaintexts}
 	})
 	if answered.IsDone() {
-		share := roundrecord.CheckShare{Round: d.chain.Round, Chain: d.chain.StageID, Slice: s.Slice, Plaintexts: plaintexts.Hash, Operator: d.Env.Self, Data: answered.CheckShare}
+		share := roundrecord.CheckShare{Round: d.chain.Round, Chain: d.chain.StageID, Slice: s.Slice,
+			Plaintexts: plaintexts.Hash, Operator: d.Env.Self, Data: answered.CheckShare}
 		share.Signature = d.Env.Keys.Sign(share.Statement())
 		d.Log.AnnounceRecord(recordlog.Record{CheckShare: &share}, nil)
 	}
@@ -273,9 +287,11 @@ func (d *Decryption) planCheckShare(s *sliceRun, plaintexts job.Plaintexts) {
 
 // selectCheckShares returns the first count usable shares for the plaintexts with hash, sorted
 // by operator. A share for other plaintexts says nothing about these.
-func (s *sliceRun) selectCheckShares(hash protocol.Hash, count int) (checkers machine.OperatorSet, shares []roundrecord.CheckShare) {
+func (s *sliceRun) selectCheckShares(hash protocol.Hash, count int) (checkers machine.OperatorSet,
+	shares []roundrecord.CheckShare) {
 	for _, share := range s.CheckShares {
-		if len(shares) < count && share.Plaintexts == hash && !checkers.Contains(share.Operator) && findCheckShare(s.invalidCheckShares, share.Operator) < 0 {
+		if len(shares) < count && share.Plaintexts == hash && !checkers.Contains(share.Operator) &&
+			findCheckShare(s.invalidCheckShares, share.Operator) < 0 {
 			checkers.Add(share.Operator)
 			shares = append(shares, share)
 		}

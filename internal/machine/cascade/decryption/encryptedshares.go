@@ -65,7 +65,8 @@ func (d *Decryption) PlanEncryptedShares() {
 }
 
 func (d *Decryption) findEncryption(s *sliceRun) *workspace.Task {
-	return d.Work.FindTask(workspace.TaskKey{Kind: workspace.ShareTask, File: s.GetFile(job.EncryptedShareFile, d.Env.Self)})
+	return d.Work.FindTask(workspace.TaskKey{Kind: workspace.ShareTask,
+		File: s.GetFile(job.EncryptedShareFile, d.Env.Self)})
 }
 
 func (d *Decryption) planEncryption(s *sliceRun) {
@@ -73,7 +74,8 @@ func (d *Decryption) planEncryption(s *sliceRun) {
 	d.Work.PlanTask(workspace.TaskKey{Kind: workspace.ShareTask, File: file}, func(t *workspace.Task) job.Job {
 		t.Inputs, t.Outputs = []job.File{list}, []job.File{file}
 		d.Work.OfferFile(file, job.UrgencyShare, s.GetCombiner())
-		return job.EncryptShare{Task: t.Task, Last: d.chain.Stage, List: list, Slice: s.Slice, Output: file, IsUrgent: d.list != job.GatedList{}}
+		return job.EncryptShare{Task: t.Task, Last: d.chain.Stage, List: list, Slice: s.Slice, Output: file,
+			IsUrgent: d.list != job.GatedList{}}
 	})
 }
 
@@ -100,7 +102,9 @@ func (d *Decryption) planOwnKey(s *sliceRun) bool {
 func (d *Decryption) updateShareForms(s *sliceRun) {
 	for operator := 1; operator <= d.Env.OperatorCount(); operator++ {
 		announced := d.Statuses.ListKeys(operator)
-		index := slices.IndexFunc(announced, func(key gossip.ShareKey) bool { return key.Slice == s.Index && key.Chain == d.chain.StageID })
+		index := slices.IndexFunc(announced, func(key gossip.ShareKey) bool {
+			return key.Slice == s.Index && key.Chain == d.chain.StageID
+		})
 		key, hasKey := s.keys[operator]
 		isWithdrawn := index < 0 && s.isRacing || index >= 0 && announced[index].Key != key
 		switch {

@@ -26,9 +26,12 @@ type SharerChoice struct {
 func NewSharerChoice(env *machine.Env, decodeTimes []time.Duration) SharerChoice {
 	choice := SharerChoice{quorum: env.Quorum()}
 	reporters := env.SelectOperators(func(operator int) bool { return decodeTimes[operator] > 0 })
-	ranking := slices.SortedStableFunc(reporters.All(), func(a, b int) int { return cmp.Compare(decodeTimes[b], decodeTimes[a]) })
+	ranking := slices.SortedStableFunc(reporters.All(), func(a, b int) int {
+		return cmp.Compare(decodeTimes[b], decodeTimes[a])
+	})
 	for _, operator := range ranking[:len(ranking)/3] {
-		if median := decodeTimes[ranking[len(ranking)/2]]; decodeTimes[operator] > time.Duration(exemptSlowdown*float64(median)) {
+		median := decodeTimes[ranking[len(ranking)/2]]
+		if decodeTimes[operator] > time.Duration(exemptSlowdown*float64(median)) {
 			choice.exempt.Add(operator)
 		}
 	}

@@ -24,8 +24,11 @@ func (d *Decryption) PlanRequestedShares(list job.GatedList) {
 // offerShare gives priority only to the combiner's copy while this operator must still send the last list.
 // Malicious operators could otherwise request every share, and so make that list late.
 func (d *Decryption) offerShare(s *sliceRun, kind job.FileKind, recipient int) {
-	isSendingList := d.chain.Operator == d.Env.Self &&
-		machine.NewOperatorSet(d.chain.Order...)&^d.Silences.GetUnreachable()&^machine.NewOperatorSet(d.Statuses.ListHolders(d.chain.GetFile(job.ListFile), d.chain.OutputList, d.chain.Order)...) != 0
+	isSendingList := false
+	if c := d.chain; c.Operator == d.Env.Self {
+		holders := machine.NewOperatorSet(d.Statuses.ListHolders(c.GetFile(job.ListFile), c.OutputList, c.Order)...)
+		isSendingList = machine.NewOperatorSet(c.Order...)&^d.Silences.GetUnreachable()&^holders != 0
+	}
 	if !isSendingList || recipient == s.GetCombiner() {
 		d.Work.OfferFile(s.GetFile(kind, d.Env.Self), job.UrgencyShare, recipient)
 	}
@@ -34,7 +37,8 @@ func (d *Decryption) offerShare(s *sliceRun, kind job.FileKind, recipient int) {
 // planRequestedShare makes this operator's plain share of s if any operator needs it. The
 // requests of keyReaders are answered by the encrypted share, if there is one.
 func (d *Decryption) planRequestedShare(s *sliceRun, hasEncryptedShare bool, keyReaders machine.OperatorSet) {
-	file, recipients := s.GetFile(job.ShareFile, d.Env.Self), d.Statuses.ListRequesters(gossip.ShareRequest{Chain: d.chain.StageID, Slice: s.Index})
+	file, recipients := s.GetFile(job.ShareFile, d.Env.Self),
+		d.Statuses.ListRequesters(gossip.ShareRequest{Chain: d.chain.StageID, Slice: s.Index})
 	if hasEncryptedShare {
 		for reader := range (machine.NewOperatorSet(recipients...) & keyReaders).All() {
 			d.offerShare(s, job.EncryptedShareFile, reader)
@@ -55,7 +59,8 @@ func (d *Decryption) planRequestedShare(s *sliceRun, hasEncryptedShare bool, key
 		return job.CreateShare{Task: t.Task, List: d.list, Slice: s.Slice, Output: file}
 	})
 	if created.IsDone() && d.findShareRecord(s, d.Env.Self) == nil {
-		share := roundrecord.Share{Round: d.chain.Round, Chain: d.chain.StageID, Slice: s.Slice, Operator: d.Env.Self, File: created.Hashes[0]}
+		share := roundrecord.Share{Round: d.chain.Round, Chain: d.chain.StageID, Slice: s.Slice, Operator: d.Env.Self,
+			File: created.Hashes[0]}
 		share.Signature = d.Env.Keys.Sign(share.Statement())
 		d.Log.AnnounceRecord(recordlog.Record{Share: &share}, nil)
 		d.Timeline.Record(timeline.EventShared, d.Env.Self, d.chain.StageID)
@@ -79,5 +84,7 @@ func (d *Decryption) isDefaultSharer(s *sliceRun, operator int) bool {
 
 // isShareAnnounced reports whether operator has announced the key of an encrypted share, or a plain share.
 func (s *sliceRun) isShareAnnounced(operator int) bool {
-	return s.hasKey(operator) || slices.ContainsFunc(s.Shares, func(share roundrecord.Share) bool { return share.Operator == operator })
+	return s.hasKey(operator) || slices.ContainsFunc(s.Shares, func(share roundrecord.Share) bool {
+		return share.Operator == operator
+	})
 }

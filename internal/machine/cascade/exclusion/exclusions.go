@@ -19,7 +19,8 @@ type Accusation struct {
 
 // Statement returns what the accuser signs.
 func (a Accusation) Statement(round uint64) protocol.Statement {
-	return protocol.Statement{Type: protocol.TypeAccusation, Round: round, Slot: a.Epoch, Digest: protocol.Hash{byte(a.Accused)}}
+	return protocol.Statement{Type: protocol.TypeAccusation, Round: round, Slot: a.Epoch,
+		Digest: protocol.Hash{byte(a.Accused)}}
 }
 
 // Set says who is left out of a round's attempt. It follows from signed records alone.
@@ -42,7 +43,8 @@ type exclusionKey struct {
 
 // NewSet returns the first epoch of round, in which nobody is excluded.
 func NewSet(env *machine.Env, round uint64) *Set {
-	return &Set{env: env, round: round, accusers: map[exclusionKey]machine.OperatorSet{}, equivocators: map[exclusionKey]bool{}}
+	return &Set{env: env, round: round, accusers: map[exclusionKey]machine.OperatorSet{},
+		equivocators: map[exclusionKey]bool{}}
 }
 
 // GetEpoch returns the current epoch.

@@ -22,7 +22,8 @@ type VerifiedChain struct{ linked roundrecord.LinkedChain }
 // NewVerifiedChain checks that verdict covers exactly the lists and proofs that the records of linked name.
 func NewVerifiedChain(linked roundrecord.LinkedChain, verdict Verdict) (VerifiedChain, error) {
 	last := linked.GetLastStage()
-	if verdict.Chain != last.ID() || verdict.FirstList != linked.GetInput().List || verdict.LastList != last.OutputList || !linked.HasProofs(verdict.Proofs) {
+	if verdict.Chain != last.ID() || verdict.FirstList != linked.GetInput().List || verdict.LastList != last.OutputList ||
+		!linked.HasProofs(verdict.Proofs) {
 		return VerifiedChain{}, ErrUnverified
 	}
 	return VerifiedChain{linked}, nil

@@ -38,7 +38,8 @@ type Status struct {
 func (Status) MessageKind() string { return "cascade/status" }
 
 func (s Status) hasSameNeeds(other Status) bool {
-	return s.Complaint == other.Complaint && s.FailedSources == other.FailedSources && slices.Equal(s.Requests, other.Requests) &&
+	return s.Complaint == other.Complaint && s.FailedSources == other.FailedSources &&
+		slices.Equal(s.Requests, other.Requests) &&
 		slices.Equal(s.ShareKeys, other.ShareKeys) && s.PlainSharers == other.PlainSharers
 }
 

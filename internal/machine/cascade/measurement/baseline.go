@@ -20,7 +20,8 @@ const (
 	// minProbeInterval precedes the first repetition of unreliable probes, and doubles with each further one.
 	minProbeInterval = 2 * ProbeTimeout
 
-	// Each step starts at its lead before the cutoff, or as soon as the round is large enough, but not after its minimum lead.
+	// Each step starts at its lead before the cutoff, or as soon as the round is large enough, but not after its
+	// minimum lead.
 	processorLead, minProcessorLead = 5 * time.Second, time.Second
 	ProbeLead, minProbeLead         = 4 * time.Second, ProbeTimeout - 500*time.Millisecond
 	warmUpLead, minWarmUpLead       = 2 * time.Second, time.Second
@@ -106,7 +107,8 @@ func (m *Meter) planEarlyBaseline(open uint64, remaining time.Duration) {
 	isUseful := m.GetExpectedRowCount() > MaxProbedRowCount ||
 		m.link.rate == 0 && m.env.Configuration.Settings(open).MaxRoundSize > MaxProbedRowCount
 	isIdle := m.usage.receiveRate <= maxIdleRowRate*protocol.SubmissionSize
-	if !isUseful || !isIdle || remaining < earlyLeadUnit || remaining > maxEarlyLead+processorLead || s.earlyProbedRound == open {
+	if !isUseful || !isIdle || remaining < earlyLeadUnit || remaining > maxEarlyLead+processorLead ||
+		s.earlyProbedRound == open {
 		return
 	}
 	if lead <= processorLead && lead > ProbeLead && s.earlyTestedRound != open {
@@ -125,7 +127,8 @@ func (m *Meter) startBaselineProcessorTest() {
 	}
 }
 
-// startBaselineProbes probes all peers with their part of a round of rowCount rows, and the failed ones in both directions.
+// startBaselineProbes probes all peers with their part of a round of rowCount rows, and the failed ones in both
+// directions.
 func (m *Meter) startBaselineProbes(rowCount int, isConclusive bool) {
 	if m.baseline.probes.pending != 0 {
 		return

@@ -83,7 +83,10 @@ func (c comparison) hasSlowLink() bool {
 	if !c.report.IsComplete && c.getTimeSince(c.probes.startedAt) < DiagnosisTimeout+ReportTimeout {
 		return false
 	}
-	return c.isRateLow(c.report.SendRate, func(_ int, other *Report) bool { return other.Unanswered.Contains(c.operator) }) ||
+	return c.isRateLow(c.report.SendRate, func(_ int,
+		other *Report) bool {
+		return other.Unanswered.Contains(c.operator)
+	}) ||
 		c.isRateLow(c.report.ReceiveRate, func(witness int, other *Report) bool {
 			// Downloads by malicious operators can fill the witness's uplink, and so delay its padding.
 			return c.report.Unanswered.Contains(witness) && other.SendRate <= 2*other.ProbeRate

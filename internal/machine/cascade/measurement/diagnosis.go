@@ -22,8 +22,9 @@ const (
 	DiagnosisLifetime = 10 * time.Second
 )
 
-// CanDiagnose is false if the quorum's processors are slow. Operators that share their cores and disk look idle and stalled
-// in every round, and starve each other for longer than DiagnosisTimeout. The budgets still exclude a slow one there.
+// CanDiagnose is false if the quorum's processors are slow. Operators that share their cores and disk look idle
+// and stalled in every round, and starve each other for longer than DiagnosisTimeout. The budgets still exclude a
+// slow one there.
 func (m *Meter) CanDiagnose(rowCount int) bool {
 	return IsProbedSize(rowCount) && m.GetQuorumShuffleTime(rowCount) <= maxStepTime
 }
@@ -62,13 +63,16 @@ func (m *Meter) CompleteDiagnosis() {
 	d.sendReport()
 }
 
-// FindDiagnosedPeers returns the peers that a diagnosis of round, at most maxAge ago, has shown to be slow for rowCount rows.
+// FindDiagnosedPeers returns the peers that a diagnosis of round, at most maxAge ago, has shown to be slow for
+// rowCount rows.
 func (m *Meter) FindDiagnosedPeers(round uint64, rowCount int, maxAge time.Duration) machine.OperatorSet {
 	d := &m.diagnosis
 	if d.round != round || d.getTimeSince(d.probes.startedAt) > maxAge || !IsProbedSize(rowCount) {
 		return 0
 	}
-	return m.env.SelectOperators(func(peer int) bool { return peer != m.env.Self && m.compare(d, peer, rowCount).isSlow() })
+	return m.env.SelectOperators(func(peer int) bool {
+		return peer != m.env.Self && m.compare(d, peer, rowCount).isSlow()
+	})
 }
 
 // StallDetector finds the moment at which a round needs a diagnosis.

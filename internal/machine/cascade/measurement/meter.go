@@ -71,8 +71,9 @@ func (m *Meter) HandleReport(sender int, report Report) {
 
 // SetBaseline stores the part of report that belongs to a baseline.
 func (m *Meter) SetBaseline(operator int, report Report) {
-	m.baseline.reports[operator] = Report{RowCount: report.RowCount, DecodeTime: min(max(report.DecodeTime, 0), time.Second),
-		ProbeRate: report.ProbeRate}
+	m.baseline.reports[operator] = Report{RowCount: report.RowCount,
+		DecodeTime: min(max(report.DecodeTime, 0), time.Second),
+		ProbeRate:  report.ProbeRate}
 	reports := slices.SortedFunc(slices.Values(m.baseline.reports[1:]), func(a, b Report) int {
 		return cmp.Compare(b.RowCount, a.RowCount)
 	})

@@ -60,7 +60,8 @@ func (l *Log) NewAttempt(input job.File, now timing.ProgressTime) Attempt {
 	if !a.isLeaderRing {
 		ring = ListRosterRing(l.env, l.round)
 	}
-	a.Order, a.Predecessors = slices.DeleteFunc(slices.Clone(ring), a.Excluded.Contains), ListPredecessors(ring, l.env.Self)
+	a.Order, a.Predecessors = slices.DeleteFunc(slices.Clone(ring), a.Excluded.Contains),
+		ListPredecessors(ring, l.env.Self)
 	a.Lists = NameLists(input, a.Encode(), a.Order)
 	return a
 }

@@ -65,7 +65,8 @@ func NameLists(input job.File, epoch uint64, order []int) []job.File {
 	return lists
 }
 
-// Chain is a sequence of at least a quorum of signed stages, with the records that refer to it. It embeds the last stage.
+// Chain is a sequence of at least a quorum of signed stages, with the records that refer to it. It embeds the last
+// stage.
 type Chain struct {
 	*LinkedStage
 	Order  []int
@@ -179,7 +180,8 @@ func (c *Chain) ListTranscriptFiles(plaintexts []job.File) []job.File {
 
 // IsLinked reports whether the proof at index starts where its predecessor's ends.
 func (c *Chain) IsLinked(index int) bool {
-	return c.Proofs[index] != nil && (index == 0 || c.Proofs[index-1] != nil && c.Proofs[index-1].Output == c.Proofs[index].Input)
+	return c.Proofs[index] != nil && (index == 0 ||
+		c.Proofs[index-1] != nil && c.Proofs[index-1].Output == c.Proofs[index].Input)
 }
 
 // IsDisputed reports whether the proofs at index and before it give different projections of one list.

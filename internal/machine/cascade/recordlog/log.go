@@ -111,10 +111,12 @@ func (l *Log) AddRecords(records []Record) bool {
 	for _, record := range records[:min(len(records), l.GetRecordLimit()*l.env.OperatorCount())] {
 		statement, signature, isWellFormed := l.parseRecord(record)
 		signer := signature.Operator
-		if !isWellFormed || statement.Round != l.round || !l.isOperator(signer) || l.recordCounts[signer] >= l.GetRecordLimit() {
+		if !isWellFormed || statement.Round != l.round || !l.isOperator(signer) ||
+			l.recordCounts[signer] >= l.GetRecordLimit() {
 			continue
 		}
-		hash := sha256.Sum256(binary.BigEndian.AppendUint64(append(statement.Digest[:], byte(statement.Type), byte(signer)), statement.Slot))
+		hash := sha256.Sum256(binary.BigEndian.AppendUint64(append(statement.Digest[:], byte(statement.Type), byte(signer)),
+			statement.Slot))
 		id := recordID(hash[:])
 		if _, isKnown := l.recordIndex[id]; isKnown {
 			continue
@@ -169,7 +171,8 @@ func (l *Log) parseRecord(record Record) (_ protocol.Statement, _ protocol.Signa
 		return record.Accusation.Statement(l.round), record.Accusation.Signature, l.isOperator(record.Accusation.Accused)
 	case Record{Stage: record.Stage}:
 		stage, signature := record.Stage.Stage, record.Stage.Signature
-		return stage.Statement(), signature, signature.Operator == stage.Operator && stage.Validate(l.env.OperatorCount()) == nil &&
+		return stage.Statement(), signature, signature.Operator == stage.Operator &&
+			stage.Validate(l.env.OperatorCount()) == nil &&
 			!stage.InputList.IsZero() && !stage.OutputList.IsZero() // A zero hash means "not known yet" in this package.
 	case Record{Proof: record.Proof}:
 		proof := record.Proof
@@ -179,7 +182,8 @@ func (l *Log) parseRecord(record Record) (_ protocol.Statement, _ protocol.Signa
 		return share.Statement(), share.Signature, share.Signature.Operator == share.Operator
 	case Record{CheckShare: record.CheckShare}:
 		share := record.CheckShare
-		return share.Statement(), share.Signature, share.Signature.Operator == share.Operator && len(share.Data) == decrypt.CheckShareSize
+		return share.Statement(), share.Signature, share.Signature.Operator == share.Operator &&
+			len(share.Data) == decrypt.CheckShareSize
 	}
 	return protocol.Statement{}, protocol.Signature{}, false
 }
@@ -225,7 +229,8 @@ func (l *Log) addRingOrder(order RingOrder) {
 func (l *Log) addStage(record roundrecord.SignedStage) {
 	slot := record.Stage
 	slot.OutputList = protocol.Hash{}
-	s := &LinkedStage{Stage: record.Stage, Record: record, StageID: record.Stage.ID(), Path: startPath(slot.InputRoot, slot.Epoch)}
+	s := &LinkedStage{Stage: record.Stage, Record: record, StageID: record.Stage.ID(),
+		Path: startPath(slot.InputRoot, slot.Epoch)}
 	if s.Position > 1 {
 		parent := l.stageByID[s.Parent]
 		if parent.NextStage(s.Operator) != slot || parent.findStage(s.Operator) != nil {
@@ -278,5 +283,6 @@ func isWellFormedProof(proof roundrecord.ShuffleProof, chainLength int) bool {
 	matches := func(projection roundrecord.Projection, isEnd bool) bool {
 		return projection.A.IsZero() == isEnd && projection.B.IsZero() == isEnd
 	}
-	return !proof.Proof.IsZero() && matches(proof.Input, proof.Position == 1) && matches(proof.Output, proof.Position == chainLength)
+	return !proof.Proof.IsZero() && matches(proof.Input, proof.Position == 1) &&
+		matches(proof.Output, proof.Position == chainLength)
 }

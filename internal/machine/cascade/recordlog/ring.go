@@ -21,7 +21,8 @@ func (o RingOrder) Statement(round uint64) protocol.Statement {
 	return protocol.Statement{Type: protocol.TypeRingOrder, Round: round, Digest: sha256.Sum256(o.Operators)}
 }
 
-// isWellFormed reports whether o is signed by the first operator of rosterRing, starts with it, and has each operator once.
+// isWellFormed reports whether o is signed by the first operator of rosterRing, starts with it, and has each
+// operator once.
 func (o RingOrder) isWellFormed(rosterRing []int) bool {
 	leader := rosterRing[0]
 	return len(o.Operators) == len(rosterRing) && int(o.Operators[0]) == leader && o.Signature.Operator == leader &&

@@ -53,7 +53,8 @@ func (d *Disputes) IsDisputed(sender *recordlog.LinkedStage) bool {
 // areExpected reports whether witnesses wait for neither complaints nor relays. After a single
 // fault, and with costly lists, their direct downloads would delay the round more than those waits.
 func (d *Disputes) areExpected() bool {
-	return d.Timing.IsLate || d.disputants.Len() > maxSingleFaultDisputantCount && d.Timing.Step < sources.MinCostlyTransfer
+	return d.Timing.IsLate || d.disputants.Len() > maxSingleFaultDisputantCount &&
+		d.Timing.Step < sources.MinCostlyTransfer
 }
 
 // NewDownload returns the download of the list of s, which origin must serve in its dispute with opponent.
@@ -68,7 +69,8 @@ func (d *Disputes) NewDownload(s *recordlog.LinkedStage, origin, opponent int) D
 	return download
 }
 
-// listWitnesses returns the witnesses of the list of s in the order in which they are served. The last list has no order.
+// listWitnesses returns the witnesses of the list of s in the order in which they are served. The last list has no
+// order.
 func (d *Disputes) listWitnesses(s *recordlog.LinkedStage) []int {
 	order := d.Attempt.Order
 	if s.Position == len(order) {

@@ -121,17 +121,21 @@ func (l *Downloader) PlanFetches() (hasDroppedFile bool) {
 	for _, d := range l.requests {
 		state := l.Work.OpenFile(d.File)
 		hasHashMismatch := !state.Hash.IsZero() && !d.Hash.IsZero() && state.Hash != d.Hash
-		isProducedHere := state.Writer != nil && state.Writer.Key.Kind != workspace.FetchTask && state.Writer.Key.Kind != workspace.CopyTask
+		isProducedHere := state.Writer != nil && state.Writer.Key.Kind != workspace.FetchTask &&
+			state.Writer.Key.Kind != workspace.CopyTask
 		if !hasHashMismatch && (!state.Hash.IsZero() || isProducedHere) {
 			continue
 		}
-		request := sources.Request{Hash: d.Hash, Origin: d.Origin, Relay: d.Relay, Holders: l.Statuses.ListHolders(d.File, d.Hash, peers),
-			IsBroadcast: !d.IsPrivate, IsList: d.File.Kind == job.ListFile, IsOptional: d.IsOptional, EarlierCopyCount: d.EarlierCopyCount}
+		request := sources.Request{Hash: d.Hash, Origin: d.Origin, Relay: d.Relay,
+			Holders:     l.Statuses.ListHolders(d.File, d.Hash, peers),
+			IsBroadcast: !d.IsPrivate, IsList: d.File.Kind == job.ListFile, IsOptional: d.IsOptional,
+			EarlierCopyCount: d.EarlierCopyCount}
 		if hasHashMismatch {
 			l.selector.ObserveMismatch(d.File, request, classifySupply(state.Supply, d.Hash))
 			l.Work.DropFile(d.File)
 			hasDroppedFile = true
-		} else if d.Hash.IsZero() && state.Supply.HasBytes && l.Work.FindTask(workspace.TaskKey{Kind: workspace.FetchTask, File: d.File}).IsRejected() {
+		} else if d.Hash.IsZero() && state.Supply.HasBytes &&
+			l.Work.FindTask(workspace.TaskKey{Kind: workspace.FetchTask, File: d.File}).IsRejected() {
 			// The source has probably replaced the file, and a resumed download would mix two versions.
 			l.Work.DropFile(d.File)
 			hasDroppedFile = true
@@ -145,7 +149,8 @@ func (l *Downloader) PlanFetches() (hasDroppedFile bool) {
 	return hasDroppedFile
 }
 
-func (l *Downloader) planFetch(state *workspace.FileState, request sources.Request, isFirstColumnOnly bool) (hasDroppedFile bool) {
+func (l *Downloader) planFetch(state *workspace.FileState, request sources.Request,
+	isFirstColumnOnly bool) (hasDroppedFile bool) {
 	key := workspace.TaskKey{Kind: workspace.FetchTask, File: state.File}
 	running := l.Work.FindTask(key)
 	if running == nil && l.Work.AreJobsDelayed() {
@@ -155,7 +160,8 @@ func (l *Downloader) planFetch(state *workspace.FileState, request sources.Reque
 		l.selector.ObserveError(state.File, request)
 	}
 	source := l.selector.ChooseSource(state.File, request)
-	if running != nil && (running.IsRejected() || running.Source != source || running.IsFirstColumnOnly && !isFirstColumnOnly) {
+	if running != nil && (running.IsRejected() || running.Source != source ||
+		running.IsFirstColumnOnly && !isFirstColumnOnly) {
 		l.Work.RemoveTask(running)
 	}
 	if source == 0 {
@@ -169,7 +175,8 @@ func (l *Downloader) planFetch(state *workspace.FileState, request sources.Reque
 	}
 	l.Work.PlanTask(key, func(t *workspace.Task) job.Job {
 		if state.Supply.Sources == 0 {
-			state.Supply.Hash, state.Supply.IsRelayed = request.Hash, source != request.Origin && !slices.Contains(request.Holders, source)
+			state.Supply.Hash, state.Supply.IsRelayed = request.Hash, source != request.Origin &&
+				!slices.Contains(request.Holders, source)
 		}
 		state.Supply.Sources.Add(source)
 		t.Outputs, t.Source, t.IsFirstColumnOnly = []job.File{state.File}, source, isFirstColumnOnly

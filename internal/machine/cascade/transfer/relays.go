@@ -43,7 +43,8 @@ func (r *Relays) FindRelay(origin, opponent int) int {
 	return 0
 }
 
-// FindBypass returns the shuffler that relays the list of sender to receiver, or 0 unless the link between them has failed.
+// FindBypass returns the shuffler that relays the list of sender to receiver, or 0 unless the link between them
+// has failed.
 func (r *Relays) FindBypass(sender, receiver int) int {
 	failedAtReceiver := r.Statuses.GetStatus(receiver).FailedSources
 	if !r.AreUsed() || !failedAtReceiver.Contains(sender) {
@@ -75,5 +76,6 @@ func (r *Relays) PlanBypasses() {
 
 // NewLastListDownload returns the download of the last list of c, which travels around the ring.
 func (r *Relays) NewLastListDownload(c *recordlog.Chain) Download {
-	return Download{File: c.GetFile(job.ListFile), Hash: c.OutputList, Origin: c.Operator, Relay: r.FindRelay(c.Operator, 0)}
+	return Download{File: c.GetFile(job.ListFile), Hash: c.OutputList, Origin: c.Operator,
+		Relay: r.FindRelay(c.Operator, 0)}
 }

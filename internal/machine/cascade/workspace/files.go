@@ -25,7 +25,8 @@ type FileState struct {
 
 // getNameID returns the value that stands for f in a HeldFile.
 func getNameID(f job.File) protocol.Hash {
-	return sha256.Sum256(binary.BigEndian.AppendUint64(append(f.Scope[:], byte(f.Kind), byte(f.Operator), byte(f.Slice)), uint64(f.RowCount)))
+	return sha256.Sum256(binary.BigEndian.AppendUint64(append(f.Scope[:], byte(f.Kind), byte(f.Operator), byte(f.Slice)),
+		uint64(f.RowCount)))
 }
 
 // OpenFile returns the state of file, and creates it if there is none.
@@ -57,7 +58,9 @@ func (w *Workspace) IsHeld(file job.File) bool { return !w.GetHash(file).IsZero(
 
 // HoldsFiles reports whether each of files is complete, and has the hash at its index in hashes.
 func (w *Workspace) HoldsFiles(files []job.File, hashes []protocol.Hash) bool {
-	return slices.EqualFunc(files, hashes, func(file job.File, hash protocol.Hash) bool { return !hash.IsZero() && w.GetHash(file) == hash })
+	return slices.EqualFunc(files, hashes, func(file job.File, hash protocol.Hash) bool {
+		return !hash.IsZero() && w.GetHash(file) == hash
+	})
 }
 
 // DropFile deletes the content of a file, and removes the tasks that read or write it.
@@ -92,7 +95,8 @@ func (w *Workspace) DropFilesExcept(scopes []protocol.Hash) {
 
 // OfferFile starts an Offer, unless the round has started the same one.
 func (w *Workspace) OfferFile(file job.File, urgency job.Urgency, peers ...int) {
-	if offer := (job.Offer{Round: w.round, File: file, Peers: machine.NewOperatorSet(peers...), Urgency: urgency}); !w.offers[offer] {
+	offer := job.Offer{Round: w.round, File: file, Peers: machine.NewOperatorSet(peers...), Urgency: urgency}
+	if !w.offers[offer] {
 		w.offers[offer] = true
 		w.env.Start(offer)
 	}
@@ -122,13 +126,15 @@ func (w *Workspace) PlanFileCheck(now timing.ProgressTime, interval time.Duratio
 	if now.Since(w.filesCheckedAt) <= interval {
 		return
 	}
-	if t := w.PlanTask(TaskKey{Kind: FileCheckTask}, func(t *Task) job.Job { return job.CheckFiles{Task: t.Task} }); t.IsDone() {
+	t := w.PlanTask(TaskKey{Kind: FileCheckTask}, func(t *Task) job.Job { return job.CheckFiles{Task: t.Task} })
+	if t.IsDone() {
 		w.filesCheckedAt = now
 		w.RemoveTask(t)
 	}
 }
 
-// HeldFile announces a complete file. It has the name too, because a malicious operator can put one content under several names.
+// HeldFile announces a complete file. It has the name too, because a malicious operator can put one content under
+// several names.
 type HeldFile struct {
 	NameID, Hash protocol.Hash
 }

@@ -109,7 +109,8 @@ type Workspace struct {
 
 // New returns the empty workspace of round.
 func New(env *machine.Env, round uint64) *Workspace {
-	return &Workspace{env: env, round: round, taskByKey: map[TaskKey]*Task{}, fileByKey: map[job.File]*FileState{}, offers: map[job.Offer]bool{}}
+	return &Workspace{env: env, round: round, taskByKey: map[TaskKey]*Task{}, fileByKey: map[job.File]*FileState{},
+		offers: map[job.Offer]bool{}}
 }
 
 // DelayJobs starts no job for RetryDelay.
@@ -146,7 +147,8 @@ func (w *Workspace) RemoveTask(t *Task) {
 		return
 	}
 	delete(w.taskByKey, t.Key)
-	w.tasks = slices.DeleteFunc(slices.Clone(w.tasks), func(other *Task) bool { return other == t }) // Callers iterate over the old slice.
+	// Callers iterate over the old slice.
+	w.tasks = slices.DeleteFunc(slices.Clone(w.tasks), func(other *Task) bool { return other == t })
 	if t.IsRunning() {
 		w.env.Start(job.Cancel{Task: t.Task})
 		w.releaseOutputs(t)
@@ -246,7 +248,8 @@ func (w *Workspace) ObserveJobDurations() {
 			w.proofTime = max(w.proofTime, elapsed)
 		case t.Key.Kind == ShuffleTask && !w.IsHeld(t.Inputs[0]):
 			t.StartedAt = w.env.Uptime // Until then, its pace is the sender's.
-		case t.Key.Kind == ShuffleTask, t.Key.Kind == PreloadTask && t.Key.File.Operator == 0, t.Key.Kind == EvidenceTask && t.Key.File.Kind == job.ListFile:
+		case t.Key.Kind == ShuffleTask, t.Key.Kind == PreloadTask && t.Key.File.Operator == 0, t.Key.Kind == EvidenceTask &&
+			t.Key.File.Kind == job.ListFile:
 			w.shuffleTime = max(w.shuffleTime, elapsed)
 		}
 	}
@@ -268,7 +271,8 @@ func (w *Workspace) HasCheated(operator int) bool { return w.cheaters.Contains(o
 
 // PlanEvidence checks evidence once inputs, which are parallel to its Files, are held, and reports
 // whether it has been refuted. file tells the evidence apart from other evidence against operator.
-func (w *Workspace) PlanEvidence(file job.File, operator int, inputs []job.File, newEvidence func() roundrecord.Evidence) bool {
+func (w *Workspace) PlanEvidence(file job.File, operator int, inputs []job.File,
+	newEvidence func() roundrecord.Evidence) bool {
 	key := TaskKey{Kind: EvidenceTask, File: file, Operators: machine.NewOperatorSet(operator)}
 	spec := job.CheckEvidence{Files: inputs}
 	if w.taskByKey[key] == nil {

@@ -48,7 +48,8 @@ func (s *Selector[File]) ListParallelSources(file File, request Request) []int {
 // wrong, no source can be blamed, and a shuffler has used up its prioritized copy from the last one.
 func (s *Selector[File]) MayMixSources(file File, request Request, previousSources machine.OperatorSet) bool {
 	isNearlyComplete := s.updateDownload(file, request).fraction >= minResumedFraction
-	shouldResume := !s.hasMixedWrongBytes && (isNearlyComplete || previousSources&^s.unreachable == 0 || s.timing.Transfer >= MinCostlyTransfer)
+	shouldResume := !s.hasMixedWrongBytes && (isNearlyComplete || previousSources&^s.unreachable == 0 ||
+		s.timing.Transfer >= MinCostlyTransfer)
 	return !request.isDue() || !s.isStrict() && (request.IsBroadcast || shouldResume)
 }
 

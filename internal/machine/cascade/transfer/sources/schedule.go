@@ -36,7 +36,8 @@ func (s *Selector[File]) GetState(file File, hash protocol.Hash, origin int) Sta
 		return Pending
 	case d.isWrong:
 		return Wrong
-	case d.source == origin && s.isSourceBehind(d), (d.hasOriginFailed || s.unreachable.Contains(origin)) && s.isBehind(d, d.due, d.IsBroadcast):
+	case d.source == origin && s.isSourceBehind(d), (d.hasOriginFailed || s.unreachable.Contains(origin)) &&
+		s.isBehind(d, d.due, d.IsBroadcast):
 		return Overdue
 	}
 	return Pending
@@ -71,5 +72,6 @@ func (s *Selector[File]) isBehind(d *download, from start, isQueued bool) bool {
 // isOriginBusy reports whether a list arrives from its origin at half the rate of a broadcast or more.
 // An honest origin can be that slow while it sends more urgent files too.
 func (s *Selector[File]) isOriginBusy(d *download) bool {
-	return d.source == d.Origin && d.IsList && d.IsBroadcast && s.now < d.assigned.time+time.Duration((d.fraction-d.assigned.fraction)*2*float64(s.timing.ListBroadcast))
+	return d.source == d.Origin && d.IsList && d.IsBroadcast &&
+		s.now < d.assigned.time+time.Duration((d.fraction-d.assigned.fraction)*2*float64(s.timing.ListBroadcast))
 }

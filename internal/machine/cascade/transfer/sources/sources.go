@@ -169,14 +169,16 @@ func (s *Selector[File]) ChooseSource(file File, request Request) int {
 	}
 	best := slices.MinFunc(candidates, func(a, b int) int { return cmp.Compare(s.getRank(a), s.getRank(b)) })
 	// Other sources alone can make a file late, so its origin is blamed only after a turn of its own.
-	isOriginsTurn := !d.hasOriginFailed && d.source != d.Origin && slices.Contains(candidates, d.Origin) && d.isDue() && s.isBehind(d, d.due, d.IsBroadcast)
+	isOriginsTurn := !d.hasOriginFailed && d.source != d.Origin && slices.Contains(candidates, d.Origin) && d.isDue() &&
+		s.isBehind(d, d.due, d.IsBroadcast)
 	if isOriginsTurn && d.IsBroadcast && (d.source == 0 || !d.usesRelay() && s.isSourceBehind(d)) {
 		d.assignSource(d.Origin, s.now)
 	}
 	// A shuffler's budget has no second turn for a failed source, even if that is on schedule.
 	hasBetterSource := s.isStrict() && d.isDue() && s.getRank(d.source) > 0 && s.getRank(best) == 0
 	// If all sources are slow, the factor 2 lengthens their turns until one suffices.
-	if !slices.Contains(candidates, d.source) || hasBetterSource || s.isSourceBehind(d) && s.delays[d.source] >= 2*s.getRank(best)+s.timing.Stall && !s.isOriginBusy(d) {
+	if !slices.Contains(candidates, d.source) || hasBetterSource ||
+		s.isSourceBehind(d) && s.delays[d.source] >= 2*s.getRank(best)+s.timing.Stall && !s.isOriginBusy(d) {
 		d.hasOriginFailed = d.hasOriginFailed || d.source == d.Origin
 		d.assignSource(best, s.now)
 	}
