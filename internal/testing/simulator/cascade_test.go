@@ -42,7 +42,11 @@ func TestFourLiarsGetNoHonestOperatorSkipped(t *testing.T) {
 		"only heartbeats":                    {strategy{isSilent: true}, false},
 		"early shares":                       {strategy{assistsDecryption: true, isSilent: true}, false},
 	} {
-		for _, members := range []machine.OperatorSet{firstLeaders, newSet(3, 5, 8, 1), newSet(2, 6, 9, 1)} {
+		coalitions := []machine.OperatorSet{newSet(3, 5, 8, 1), firstLeaders, newSet(2, 6, 9, 1)}
+		if testing.Short() {
+			coalitions = coalitions[:1]
+		}
+		for _, members := range coalitions {
 			t.Run(fmt.Sprintf("%s by %09b", name, members), func(t *testing.T) {
 				w := startScenario(t, 1)
 				for range 12 {

@@ -2,6 +2,8 @@ package simulator
 
 import (
 	"flag"
+	"os"
+	"runtime/debug"
 	"testing"
 )
 
@@ -10,7 +12,11 @@ var (
 	seedCount = flag.Uint64("seed-count", 0, "least number of seeds of those tests")
 )
 
-func init() { flag.BoolVar(&PrintsEvents, "print-events", false, "print faults and timeline events") }
+func TestMain(m *testing.M) {
+	flag.BoolVar(&PrintsEvents, "print-events", false, "print faults and timeline events")
+	debug.SetGCPercent(800) // The live heap is a few megabytes, so the default would collect constantly.
+	os.Exit(m.Run())
+}
 
 // countSeeds returns the number of seeds for a test whose default is defaultCount. With -short, a quarter of them run.
 func countSeeds(defaultCount uint64) uint64 {
