@@ -83,6 +83,7 @@ type Client struct {
 	searcher    *search.Searcher
 	transcripts *transcript.Fetcher
 	submitter   *submitter
+	proofs      proofQueue
 
 	getEncryptor func() (*protocol.Encryptor, error)
 	// clients maps each *handover.Tracker of the chain of networks to its *Client. They all share it.

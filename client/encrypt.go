@@ -64,7 +64,7 @@ func (c *Client) Encrypt(
 // place. A label may differ by one from round, which is normally GetOpenRound;
 // a wider range would let a user collect authorizations and fill one later round
 // with them. After an error nothing is signed. The fault of one submission is a
-// *SubmissionError.
+// *SubmissionError. Concurrent calls check their proofs in shared batches.
 //
 // issuerKey is an ed25519.PrivateKey, or any Ed25519 signer that is safe for
 // concurrent use, such as a key in an HSM or KMS. A key that is not an issuer at a
@@ -73,7 +73,7 @@ func (c *Client) Encrypt(
 // answers within three seconds, it goes by those that it knows.
 func (c *Client) Authorize(round uint64, submissions []*protocol.Submission, issuerKey crypto.Signer) error {
 	var labels []uint64
-	for index, err := range protocol.VerifySubmissionProofs(c.network.ID, submissions) {
+	for index, err := range c.proofs.verifyProofs(c.network.ID, submissions) {
 		label := submissions[index].Label()
 		if err == nil && max(label, round)-min(label, round) > 1 {
 			err = fmt.Errorf("%w: %d, expected round %d or an adjacent one", ErrWrongLabel, label, round)

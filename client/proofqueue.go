@@ -1,0 +1,61 @@
+package client
+
+import (
+	"runtime"
+	"sync"
+
+	"petrel.example/petrel/protocol"
+)
+
+// maxQueuedProofCount is the size from which a call gains nothing by sharing a batch.
+const maxQueuedProofCount = 128
+
+// proofQueue verifies the submissions of concurrent calls in one batch, which costs a fraction of single checks.
+// A call that is alone waits for nothing. The zero value is ready for one network.
+type proofQueue struct {
+	mutex     sync.Mutex
+	next      *proofBatch // Nil if no call waits.
+	isRunning bool
+}
+
+type proofBatch struct {
+	submissions []*protocol.Submission
+	verdicts    []error
+	done        chan struct{}
+}
+
+// verifyProofs returns the result of protocol.VerifySubmissionProofs.
+func (q *proofQueue) verifyProofs(networkID protocol.Hash, submissions []*protocol.Submission) []error {
+	if len(submissions) >= maxQueuedProofCount {
+		return protocol.VerifySubmissionProofs(networkID, submissions)
+	}
+	q.mutex.Lock()
+	if q.next == nil {
+		q.next = &proofBatch{done: make(chan struct{})}
+	}
+	batch, offset := q.next, len(q.next.submissions)
+	batch.submissions = append(batch.submissions, submissions...)
+	if !q.isRunning {
+		q.isRunning = true
+		go q.runBatches(networkID)
+	}
+	q.mutex.Unlock()
+	<-batch.done
+	return batch.verdicts[offset:][:len(submissions)]
+}
+
+func (q *proofQueue) runBatches(networkID protocol.Hash) {
+	for batch := q.takeBatch(); batch != nil; batch = q.takeBatch() {
+		batch.verdicts = protocol.VerifySubmissionProofs(networkID, batch.submissions)
+		close(batch.done)
+	}
+}
+
+// takeBatch first yields, because callers that are runnable on busy cores could otherwise never join a batch.
+func (q *proofQueue) takeBatch() (batch *proofBatch) {
+	runtime.Gosched()
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	batch, q.next, q.isRunning = q.next, nil, q.next != nil
+	return batch
+}
