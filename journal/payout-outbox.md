@@ -92,7 +92,7 @@ Nothing is ever dropped, so the store need not tell a bad payload from an outage
 ## Grouped charges
 
 A callback for each charge costs a round trip for each charge, and a savepoint two more. So the grouped call has one debit function for the whole group, which returns a refusal for each charge that it did not debit.
-A group has at most 1,000 charges, and at most one for each account and each submission, also across the process's open groups (four in PostgreSQL, one in SQLite). So the plain bulk `UPDATE … WHERE account = ANY(…)` is a correct debit.
+A group has at most 1,000 charges, and at most one for each account and each submission, also across the process's open groups (eight in PostgreSQL, one in SQLite). So the plain bulk `UPDATE … WHERE account = ANY(…)` is a correct debit.
 
 1. Take the shared lock. Insert the charges in the order of their IDs, `ON CONFLICT DO NOTHING RETURNING account`. Read the rows of the others, and make the write that waits for a standby.
 2. Read the checkpoint, after the insertion as before.

@@ -29,7 +29,7 @@ func (r chargeResult) String() string {
 }
 
 // timeBackend signs submissions in place, and charges each to an account of its own, with a withdrawal key.
-// Each caller sends its next request when the last is answered.
+// With --rate, a latency counts from the request's scheduled time.
 func (b *bench) timeBackend(ctx context.Context, petrel *client.Client, database string,
 	submissions []*protocol.Submission) (result chargeResult, err error) {
 	if err := b.createDatabase(ctx, database, "template1"); err != nil {
@@ -63,6 +63,10 @@ func (b *bench) timeBackend(ctx context.Context, petrel *client.Client, database
 		callers.Go(func() (err error) {
 			for index := requestCount.Add(1) - 1; index < int64(len(submissions)) && err == nil; index = requestCount.Add(1) - 1 {
 				requestStart := time.Now()
+				if *requestRate > 0 {
+					requestStart = start.Add(time.Duration(index) * time.Second / time.Duration(*requestRate))
+					time.Sleep(time.Until(requestStart))
+				}
 				err = handleRequest(ctx, int(index))
 				latencies[index] = time.Since(requestStart).Seconds()
 			}

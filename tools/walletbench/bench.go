@@ -10,7 +10,6 @@ import (
 	"errors"
 	"fmt"
 	"log"
-	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -39,7 +38,7 @@ type bench struct {
 	cluster  *localcluster.Cluster
 	isReused bool // An earlier run has left the round and its charges.
 	postgres *localpostgres.Server
-	proxy    net.Listener
+	proxy    *delayProxy
 	admin    *sql.DB // It connects without the delay.
 }
 
@@ -96,7 +95,7 @@ func (b *bench) stopServers() (err error) {
 		b.admin.Close()
 	}
 	if b.proxy != nil {
-		b.proxy.Close()
+		b.proxy.stopProcess()
 	}
 	if b.postgres != nil {
 		err = errors.Join(err, b.postgres.Stop())
@@ -106,7 +105,7 @@ func (b *bench) stopServers() (err error) {
 
 // formatDelayedURL returns the URL with which the wallet's programs reach database.
 func (b *bench) formatDelayedURL(database string) string {
-	return fmt.Sprintf("postgres://petrel@%s/%s?sslmode=disable", b.proxy.Addr(), database)
+	return fmt.Sprintf("postgres://petrel@%s/%s?sslmode=disable", b.proxy.address, database)
 }
 
 // measureRoundTrip returns the median time of an empty statement through the proxy.

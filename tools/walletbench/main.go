@@ -34,7 +34,8 @@ var (
 	workerNames   = pflag.StringSlice("worker", []string{"go"}, "the workers to time: go, callback (one statement for each output), "+
 		"typescript, or the path of a program that takes PETREL_NETWORK and DATABASE_URL")
 	repeatCount   = pflag.Int("repeat", 1, "the number of times to run the verification and each worker")
-	callerCount   = pflag.Int("callers", 1000, "the number of concurrent requests to the back end")
+	callerCount   = pflag.Int("callers", 4000, "the most requests that the back end has open")
+	requestRate   = pflag.Int("rate", 0, "requests a second to the back end (default: each caller sends when it is answered)")
 	operatorCount = pflag.Int("operators", 9, "the number of operators")
 	roundDuration = pflag.Duration("round-duration", 0, "the time for charging and submitting (default: by rows and cores)")
 	keptDirectory = pflag.String("directory", "", "keep the network and the database in this `directory`, "+
@@ -61,6 +62,8 @@ func main() {
 	defer stop()
 	var err error
 	switch {
+	case *childRole == proxyRole:
+		err = runDelayProxy(pflag.Arg(0), *databaseDelay)
 	case *childRole != "":
 		err = runChild(ctx, *childRole)
 	case pflag.NArg() > 0 || len(*workerNames) == 0 || min(*rowCount, *repeatCount, *callerCount) < 1 || *databaseDelay < 0:

@@ -5,23 +5,57 @@ package main
 import (
 	"io"
 	"net"
+	"os"
+	"os/exec"
 	"slices"
 	"syscall"
 	"time"
 )
 
-// startDelayProxy forwards loopback connections to a Unix socket. It delays each request, and limits no bandwidth.
-func startDelayProxy(socketPath string, delay time.Duration) (net.Listener, error) {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
+const proxyRole = "proxy"
+
+// delayProxy forwards loopback connections to a Unix socket. It delays each request, and limits no bandwidth.
+// It is a process of its own, because each sleeping connection holds one of the Go scheduler's processors.
+type delayProxy struct {
+	address string
+	command *exec.Cmd
+}
+
+func startDelayProxy(socketPath string, delay time.Duration) (*delayProxy, error) {
+	listener, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
 	if err != nil {
 		return nil, err
 	}
-	go func() {
-		for wallet, err := listener.Accept(); err == nil; wallet, err = listener.Accept() {
+	defer listener.Close()
+	file, err := listener.File()
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	command := exec.Command("/proc/self/exe", "--child", proxyRole, "--database-delay", delay.String(), socketPath)
+	command.Env, command.ExtraFiles, command.Stderr = append(os.Environ(), "GOMAXPROCS=32"), []*os.File{file}, os.Stderr
+	command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+	if err := command.Start(); err != nil {
+		return nil, err
+	}
+	return &delayProxy{listener.Addr().String(), command}, nil
+}
+
+func (p *delayProxy) stopProcess() {
+	p.command.Process.Kill()
+	p.command.Wait()
+}
+
+// runDelayProxy serves the listener that startDelayProxy has passed to this process.
+func runDelayProxy(socketPath string, delay time.Duration) error {
+	listener, err := net.FileListener(os.NewFile(3, "listener"))
+	for err == nil {
+		var wallet net.Conn
+		if wallet, err = listener.Accept(); err == nil {
 			go forwardConnection(wallet, socketPath, delay)
 		}
-	}()
-	return listener, nil
+	}
+	return err
 }
 
 type delayedChunk struct {

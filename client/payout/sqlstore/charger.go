@@ -34,6 +34,8 @@ type Charger struct {
 	mutex       sync.Mutex
 	queue       []*chargeRequest
 	workerCount int
+	// isBeginning says that a worker is beginning its transaction, and will take the queue after that.
+	isBeginning bool
 	// The accounts and submissions of the open groups. A second charge of one waits in the queue.
 	isAccountBusy    map[string]bool
 	isSubmissionBusy map[protocol.SubmissionID]bool
@@ -59,10 +61,7 @@ func (c *Charger) AddCharge(ctx context.Context, charge payout.Charge) error {
 	request := &chargeRequest{ctx, charge, make(chan error, 1)}
 	c.mutex.Lock()
 	c.queue = append(c.queue, request)
-	if c.workerCount < c.store.dialect.concurrency {
-		c.workerCount++
-		go c.runWorker()
-	}
+	c.startWorkerIfNeeded()
 	c.mutex.Unlock()
 	select {
 	case err := <-request.result:
@@ -72,62 +71,76 @@ func (c *Charger) AddCharge(ctx context.Context, charge payout.Charge) error {
 	}
 }
 
-func (c *Charger) runWorker() {
-	for group := c.replaceGroup(nil); len(group) > 0; group = c.replaceGroup(group) {
-		c.commitGroup(group)
+// startWorkerIfNeeded needs the mutex. Only one worker begins at a time,
+// or else the first calls of a burst would each occupy one, while the others wait.
+func (c *Charger) startWorkerIfNeeded() {
+	if !c.isBeginning && c.workerCount < c.store.dialect.chargeConcurrency && slices.ContainsFunc(c.queue, c.canJoinGroup) {
+		c.isBeginning = true
+		c.workerCount++
+		go func() { c.releaseGroup(c.commitGroup(sync.OnceValue(c.takeGroup))) }()
 	}
 }
 
-// replaceGroup releases the finished group, and takes the next from the queue. If that is empty, the worker must end:
-// each request that stays in the queue waits for the group of another worker.
-func (c *Charger) replaceGroup(finished []*chargeRequest) (group []*chargeRequest) {
+func (c *Charger) canJoinGroup(request *chargeRequest) bool {
+	return !c.isAccountBusy[request.charge.Account] && !c.isSubmissionBusy[request.charge.SubmissionID]
+}
+
+// takeGroup also drops the requests whose callers have left.
+func (c *Charger) takeGroup() (group []*chargeRequest) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	for _, request := range finished {
-		delete(c.isAccountBusy, request.charge.Account)
-		delete(c.isSubmissionBusy, request.charge.SubmissionID)
-	}
 	var waiting []*chargeRequest
 	for _, request := range c.queue {
-		switch charge := request.charge; {
+		switch {
 		case request.ctx.Err() != nil:
-		case len(group) == maxGroupSize || c.isAccountBusy[charge.Account] || c.isSubmissionBusy[charge.SubmissionID]:
+		case len(group) == maxGroupSize || !c.canJoinGroup(request):
 			waiting = append(waiting, request)
 		default:
-			c.isAccountBusy[charge.Account], c.isSubmissionBusy[charge.SubmissionID] = true, true
+			c.isAccountBusy[request.charge.Account], c.isSubmissionBusy[request.charge.SubmissionID] = true, true
 			group = append(group, request)
 		}
 	}
-	c.queue = waiting
-	if len(group) == 0 {
-		c.workerCount--
-	}
+	c.queue, c.isBeginning = waiting, false
+	c.startWorkerIfNeeded()
 	return group
 }
 
-// commitGroup sends each request its result.
-func (c *Charger) commitGroup(group []*chargeRequest) {
-	charges := make([]payout.Charge, len(group))
-	for index, request := range group {
-		charges[index] = request.charge
+func (c *Charger) releaseGroup(group []*chargeRequest) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for _, request := range group {
+		delete(c.isAccountBusy, request.charge.Account)
+		delete(c.isSubmissionBusy, request.charge.SubmissionID)
 	}
+	c.workerCount--
+	c.startWorkerIfNeeded()
+}
+
+// commitGroup sends each request of a group its result, and returns the group. It calls
+// getGroup only once the transaction has begun, so that the calls of those round trips can still join.
+func (c *Charger) commitGroup(getGroup func() []*chargeRequest) []*chargeRequest {
 	ctx, cancel := context.WithTimeout(context.Background(), groupTimeout)
 	defer cancel()
 	var refusals map[string]error
 	hasBegun := false
 	err := c.store.RunTransaction(ctx, func(tx *sql.Tx) (err error) {
 		hasBegun = true
+		var charges []payout.Charge
+		for _, request := range getGroup() {
+			charges = append(charges, request.charge)
+		}
 		refusals, err = c.store.addCharges(ctx, tx, charges, c.debit)
 		return err
 	})
-	isOutage := !hasBegun || isServerFault(err) || isInterruption(err)
+	group, isOutage := getGroup(), !hasBegun || isServerFault(err) || isInterruption(err)
 	if err != nil && len(group) > 1 && (!isOutage || hasSQLState(err, deadlockState)) {
 		for half := range slices.Chunk(group, (len(group)+1)/2) {
-			c.commitGroup(half)
+			c.commitGroup(func() []*chargeRequest { return half })
 		}
-		return
+		return group
 	}
 	for _, request := range group {
 		request.result <- cmp.Or(err, refusals[request.charge.Account])
 	}
+	return group
 }

@@ -14,6 +14,8 @@ type Dialect struct {
 	continuesAfterError bool
 	// concurrency is the number of transactions that one task of the store keeps open.
 	concurrency int
+	// chargeConcurrency is that number for a Charger. It is higher, because its transactions mostly wait for round trips.
+	chargeConcurrency int
 
 	// A list is the JSON array $1, so that no statement's text depends on its length, and no driver needs arrays.
 	isListed   string // Follows a column, and compares it with an array of strings.
@@ -34,7 +36,7 @@ type Dialect struct {
 	disableCompression string // Formats the statement for a table and its column.
 	extendIdleTimeout  string // Gives an ApplyFunc time for $1 payments and refunds.
 	selectSchema       string // Limits the transaction to the schema of an existing store.
-	findRelation       string // Returns whether the table or index $1 exists.
+	findRelations      string // Returns those tables and indexes of the list $1 that exist.
 	checkDeferred      string // Fails, or returns a row, for each violation of a deferred constraint.
 	// forceSync changes a page but no data. A killed process can leave a commit that is visible but
 	// not synced, and a call that repeats it syncs the file only if it writes.
@@ -68,6 +70,7 @@ var (
 		hasSingleWriter:     true,
 		continuesAfterError: true,
 		concurrency:         1,
+		chargeConcurrency:   1,
 		isListed:            "IN (SELECT value FROM json_each($1))",
 		listedRows:          "json_each($1)",
 		decodeText:          "CAST(unhex(%s) AS TEXT)",
@@ -81,6 +84,7 @@ var (
 	PostgreSQL = Dialect{
 		isolation:          sql.LevelReadCommitted, // A statement must see what was committed before a lock was granted.
 		concurrency:        4,
+		chargeConcurrency:  8,
 		isListed:           "= ANY(ARRAY(SELECT json_array_elements_text($1::text::json)))",
 		listedRows:         "jsonb_array_elements($1::text::jsonb)",
 		decodeText:         "convert_from(decode(%s, 'hex'), 'UTF8')",
@@ -97,7 +101,7 @@ var (
 			WHERE current_setting('idle_in_transaction_session_timeout') = '1min'`,
 		selectSchema: `SELECT set_config('search_path', relnamespace::regnamespace::text, true)
 			FROM pg_class WHERE oid = to_regclass('petrel_checkpoint')`,
-		findRelation:      "SELECT to_regclass($1) IS NOT NULL",
+		findRelations:     "SELECT value FROM json_array_elements_text($1::text::json) WHERE to_regclass(value) IS NOT NULL",
 		rewriteCheckpoint: "UPDATE petrel_checkpoint SET id = id",
 		rewriteCharge: `INSERT INTO petrel_charges VALUES ('sync-' || txid_current(), '', '', 'expired', 0);
 			DELETE FROM petrel_charges WHERE submission_id = 'sync-' || txid_current()`,

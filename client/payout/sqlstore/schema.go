@@ -4,6 +4,7 @@ import (
 	"context"
 	"database/sql"
 	"fmt"
+	"slices"
 )
 
 // relation is a table or an index. packedColumn, if it is set, holds a whole range, and is not compressed.
@@ -42,29 +43,35 @@ var schema = []relation{
 // createSchema uses one transaction for each relation. In SQLite, one that has found an existing
 // relation has read the file, and would fail at once if it then had to wait for the write lock.
 func (s *Store) createSchema(ctx context.Context) error {
-	for _, relation := range schema {
-		if err := s.runLocked(ctx, s.dialect.lockSchema, func(tx *sql.Tx) error { return s.createRelation(ctx, tx, relation) }); err != nil {
-			return err
-		}
+	var missing []relation
+	err := s.runLocked(ctx, "", func(tx *sql.Tx) (err error) {
+		missing, err = s.selectMissingRelations(ctx, tx, schema)
+		return err
+	})
+	for index := 0; index < len(missing) && err == nil; index++ {
+		err = s.runLocked(ctx, s.dialect.lockSchema, func(tx *sql.Tx) error { return s.createRelation(ctx, tx, missing[index]) })
 	}
-	return nil
+	return err
+}
+
+// selectMissingRelations limits tx to the schema of an existing store, and returns those candidates that it lacks.
+func (s *Store) selectMissingRelations(ctx context.Context, tx *sql.Tx, candidates []relation) ([]relation, error) {
+	if err := executeUnlessEmpty(ctx, tx, s.dialect.selectSchema); err != nil || s.dialect.findRelations == "" {
+		return candidates, err
+	}
+	names, err := queryRows(ctx, tx, scanText, s.dialect.findRelations, encodeList(candidates, func(r relation) string { return r.name }))
+	return slices.DeleteFunc(slices.Clone(candidates), func(r relation) bool { return slices.Contains(names, r.name) }), err
 }
 
 // createRelation creates a missing relation beside the existing ones. IF NOT EXISTS is not enough in
 // PostgreSQL: it searches only the first schema of search_path, and locks the table of an existing index.
-func (s *Store) createRelation(ctx context.Context, tx *sql.Tx, relation relation) error {
-	if err := executeUnlessEmpty(ctx, tx, s.dialect.selectSchema); err != nil {
+func (s *Store) createRelation(ctx context.Context, tx *sql.Tx, r relation) error {
+	if missing, err := s.selectMissingRelations(ctx, tx, []relation{r}); err != nil || len(missing) == 0 {
 		return err
 	}
-	if s.dialect.findRelation != "" {
-		var exists bool
-		if err := tx.QueryRowContext(ctx, s.dialect.findRelation, relation.name).Scan(&exists); err != nil || exists {
-			return err
-		}
-	}
-	_, err := tx.ExecContext(ctx, "CREATE "+relation.kind+" IF NOT EXISTS "+relation.name+" "+relation.definition)
-	if err == nil && relation.packedColumn != "" && s.dialect.disableCompression != "" {
-		_, err = tx.ExecContext(ctx, fmt.Sprintf(s.dialect.disableCompression, relation.name, relation.packedColumn))
+	_, err := tx.ExecContext(ctx, "CREATE "+r.kind+" IF NOT EXISTS "+r.name+" "+r.definition)
+	if err == nil && r.packedColumn != "" && s.dialect.disableCompression != "" {
+		_, err = tx.ExecContext(ctx, fmt.Sprintf(s.dialect.disableCompression, r.name, r.packedColumn))
 	}
 	return err
 }
