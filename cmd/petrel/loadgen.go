@@ -12,8 +12,11 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"petrel.example/petrel/internal/platform/textfile"
 	"petrel.example/petrel/internal/tool/loadgen"
 )
+
+const maxEntriesSize = 1 << 20
 
 func newLoadgenCommand() *cobra.Command {
 	command := &cobra.Command{
@@ -50,6 +53,7 @@ rates and a --history file. Then pass all the files to "petrel loadgen check".`,
 	flags.BoolVar(&workload.IsSingleAttempt, "single-attempt", false, "send each request to its entry once, without failover or retries")
 	flags.Uint64Var(&config.Seed, "seed", 0, "seed of the send times and entries (default: random)")
 	flags.DurationVar(&config.Timeout, "timeout", 5*time.Minute, "how long after the last cutoff to wait for publication")
+	entriesPath := flags.String("entries", "", "send submissions to the workers in `FILE`, such as the entries.json of cluster init")
 	historyPath := flags.String("history", "", "write the history to `FILE` as JSON Lines")
 
 	command.RunE = func(command *cobra.Command, _ []string) (err error) {
@@ -61,6 +65,15 @@ rates and a --history file. Then pass all the files to "petrel loadgen check".`,
 		}
 		if err := config.Validate(); err != nil {
 			return markUsageError(err)
+		}
+		if *entriesPath != "" {
+			text, err := textfile.ReadFile(*entriesPath, maxEntriesSize)
+			if err == nil {
+				config.Entries, err = loadgen.ParseEntries(text, config.Network)
+			}
+			if err != nil {
+				return newUsageError("--entries: %w", err)
+			}
 		}
 		if !flags.Changed("seed") {
 			config.Seed = rand.Uint64()

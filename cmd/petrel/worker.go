@@ -26,6 +26,8 @@ that issued the token. The command can be rerun.`,
 	config, flags := operatordir.NewDefaultWorkerConfig(), command.Flags()
 	flags.StringVar(&config.PeerListen, "peer-listen", "", "`HOST:PORT` to bind for them (default from --peer-address)")
 	flags.StringVar(&config.LANListen, "lan-listen", "", "`HOST:PORT` to bind for the pool's other workers (default a free port)")
+	flags.StringVar(&config.APIListen, "api-listen", "", "`HOST:PORT` to bind for the public API (default none)")
+	flags.StringVar(&config.CoordinatorAPI, "coordinator-api", "", "`URL` of the coordinator's API, which --api-listen needs")
 	flags.StringVar(&config.AdminListen, "admin-listen", "", "`HOST:PORT` to bind for process metrics and pprof (default none)")
 
 	command.RunE = func(*cobra.Command, []string) error {

@@ -8,6 +8,7 @@ import (
 	"petrel.example/petrel/client/wire"
 	"petrel.example/petrel/internal/operator/api"
 	"petrel.example/petrel/internal/roundrecord"
+	"petrel.example/petrel/internal/service/admission"
 	"petrel.example/petrel/internal/service/archive"
 	"petrel.example/petrel/protocol"
 )
@@ -22,6 +23,15 @@ func (b backend) Submit(ctx context.Context, submissions [][]byte) []wire.Submit
 	results := b.getNode().admission.Submit(ctx, submissions)
 	b.operator.metrics.observeSubmissions(results, time.Since(start))
 	return results
+}
+
+// PassesAll implements admission.Filter.
+func (backend) PassesAll() bool { return true }
+
+// getSubmissionFilter returns nil until the API has started.
+func (o *Operator) getSubmissionFilter() admission.Filter {
+	filter, _ := o.submissionFilter.Load().(admission.Filter)
+	return filter
 }
 
 func (b backend) IsPending(id protocol.SubmissionID) bool { return b.getNode().admission.IsPending(id) }

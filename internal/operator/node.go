@@ -15,6 +15,7 @@ import (
 	"petrel.example/petrel/internal/operator/api"
 	"petrel.example/petrel/internal/operator/eventloop"
 	"petrel.example/petrel/internal/operator/health"
+	"petrel.example/petrel/internal/peer/batchlink"
 	"petrel.example/petrel/internal/peer/bulk"
 	"petrel.example/petrel/internal/peer/transport"
 	"petrel.example/petrel/internal/platform/runclock"
@@ -22,6 +23,7 @@ import (
 	"petrel.example/petrel/internal/service/admission"
 	"petrel.example/petrel/internal/service/archive"
 	"petrel.example/petrel/internal/service/archive/parts"
+	"petrel.example/petrel/internal/service/batchstore"
 	"petrel.example/petrel/internal/service/inputrows"
 	"petrel.example/petrel/internal/service/inputset"
 	"petrel.example/petrel/internal/service/mixer"
@@ -44,6 +46,8 @@ type node struct {
 	reporter    *roundReporter
 	transport   *transport.Transport
 	sender      Sender
+	batchLink   *batchlink.Sender
+	bodies      *batchstore.Locator
 	admission   *admission.Service
 	inputSets   *inputset.Service
 	mixer       *mixer.Mixer
@@ -77,7 +81,10 @@ func (o *Operator) openNode(options store.Options) (_ *node, err error) {
 	if n.store, err = store.Open(o.getDataPath(), options); err != nil {
 		return nil, err
 	}
-	if n.loop, err = o.restoreLoop(n.store, n.clock); err != nil {
+	if n.bodies, err = batchstore.NewLocator(n.store); err == nil {
+		n.loop, err = o.restoreLoop(n.store, n.clock, !n.bodies.HasAllBodies())
+	}
+	if err != nil {
 		return nil, errors.Join(err, n.store.Close())
 	}
 	n.disks = health.NewDisks(o.getDataPath(), o.network.ID, n.clock)
@@ -96,7 +103,7 @@ func (o *Operator) openNode(options store.Options) (_ *node, err error) {
 }
 
 // restoreLoop returns an event loop with the replica that records hold.
-func (o *Operator) restoreLoop(records *store.Store, clock *runclock.Clock) (*eventloop.Loop, error) {
+func (o *Operator) restoreLoop(records *store.Store, clock *runclock.Clock, lacksBodies bool) (*eventloop.Loop, error) {
 	loss := records.GetLoss()
 	if loss != store.LossNone {
 		o.logLoss(loss)
@@ -110,6 +117,7 @@ func (o *Operator) restoreLoop(records *store.Store, clock *runclock.Clock) (*ev
 		Nonce:        rand.Uint64(),
 		Host:         o.describeHost(),
 		Cascade:      o.options.Cascade,
+		LacksBodies:  lacksBodies,
 		MaxRowCount:  mixer.GetMaxRowCount(),
 	})
 	if err := records.Load(restored.Restore); err != nil {
@@ -132,7 +140,11 @@ func (n *node) startTransport() (err error) {
 	}
 	n.closers.add(n.transport.Close)
 	n.reporter = &roundReporter{operator: n.operator, loop: n.loop, meter: n.operator.newMeter(n.transport)}
-	n.sender = transportSender{n.transport}
+	n.batchLink = batchlink.NewSender(n.transport, n.transport.GetScheduler(), func(peer int, frame []byte) {
+		n.transport.Send(peer, transport.Data, frame)
+	})
+	n.closers.add(n.batchLink.Close)
+	n.sender = transportSender{n.transport, n.batchLink}
 	if wrapSender := n.operator.options.WrapSender; wrapSender != nil {
 		n.sender = wrapSender(n.sender)
 	}
@@ -146,6 +158,7 @@ func (n *node) startArchive() (err error) {
 		ExportSubmissions: func(ctx context.Context, list inputrows.ListID, rowCount int, directory string) (protocol.ManifestEntry, error) {
 			return n.mixer.ExportSubmissions(ctx, list, rowCount, directory)
 		},
+		Bodies:       n.bodies,
 		Records:      n.store,
 		ReadInputIDs: func(round uint64) ([]protocol.SubmissionID, error) { return n.archive.ReadInputIDs(round) },
 		Deliver:      n.loop.AddResult,
@@ -175,11 +188,19 @@ func (n *node) startArchive() (err error) {
 // admissionStore reports the free space of the fullest file system to admission.
 type admissionStore struct {
 	*store.Store
-	disks *health.Disks
+	disks   *health.Disks
+	workers *parts.Storage
 }
 
+// workerBytesPerCoordinatorByte is how much more of a round a pool's workers store than its coordinator, at least.
+const workerBytesPerCoordinatorByte = 8
+
 func (s admissionStore) GetFreeBytes(reservedBytes uint64) (uint64, error) {
-	return s.disks.GetFreeBytes(reservedBytes)
+	freeBytes, err := s.disks.GetFreeBytes(reservedBytes)
+	if workerBytes, hasWorkers := s.workers.GetFreeBytes(); hasWorkers {
+		freeBytes = min(freeBytes*workerBytesPerCoordinatorByte, workerBytes)
+	}
+	return freeBytes, err
 }
 
 func (n *node) startAdmission() (err error) {
@@ -188,7 +209,9 @@ func (n *node) startAdmission() (err error) {
 		Self:           o.keys.Operator(),
 		Network:        o.network,
 		Signer:         o.keys,
-		Store:          admissionStore{n.store, n.disks},
+		Store:          admissionStore{n.store, n.disks, n.storage},
+		Bodies:         n.bodies,
+		GetFilter:      o.getSubmissionFilter,
 		Deliver:        n.loop.AddResult,
 		WaitForSync:    n.loop.WaitForSync,
 		SendFrame:      n.sender.SendFrame,
@@ -207,6 +230,7 @@ func (n *node) startAdmission() (err error) {
 	})
 	if err == nil {
 		n.closers.add(n.admission.Close)
+		n.transport.Handle(batchlink.Pattern, batchlink.NewHandler(n.admission.ReceiveUnorderedFrame))
 	}
 	return err
 }

@@ -69,15 +69,16 @@ type Sender interface {
 // Operator holds the keys and settings of the process. Everything that depends on
 // the store is in its node.
 type Operator struct {
-	options     Options
-	logger      *slog.Logger
-	network     *protocol.Network
-	keys        *roundrecord.Keys
-	shareKey    *shareKey
-	tls         *certificateLoader // Nil for plain HTTP.
-	metrics     *metrics
-	turnSeconds *prometheus.CounterVec
-	node        atomic.Pointer[node]
+	submissionFilter atomic.Value // The API's backend, as an admission.Filter.
+	options          Options
+	logger           *slog.Logger
+	network          *protocol.Network
+	keys             *roundrecord.Keys
+	shareKey         *shareKey
+	tls              *certificateLoader // Nil for plain HTTP.
+	metrics          *metrics
+	turnSeconds      *prometheus.CounterVec
+	node             atomic.Pointer[node]
 	// isAwaitingHandover is set while a successor is past its genesis time, and lacks the proof of the handover.
 	isAwaitingHandover atomic.Bool
 }

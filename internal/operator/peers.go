@@ -8,6 +8,7 @@ import (
 	"petrel.example/petrel/internal/machine"
 	"petrel.example/petrel/internal/machine/replica"
 	"petrel.example/petrel/internal/operator/operatordir"
+	"petrel.example/petrel/internal/peer/batchlink"
 	"petrel.example/petrel/internal/peer/transport"
 	"petrel.example/petrel/internal/pool/membership"
 	"petrel.example/petrel/internal/service/admission"
@@ -66,7 +67,10 @@ func listPeers(status *replica.Status) []int {
 }
 
 // transportSender implements Sender.
-type transportSender struct{ transport *transport.Transport }
+type transportSender struct {
+	transport *transport.Transport
+	batchLink *batchlink.Sender
+}
 
 func (s transportSender) SendMessage(envelope machine.Envelope) {
 	if frame := replica.EncodeMessage(envelope.Message); envelope.Recipient == machine.AllPeers {
@@ -80,6 +84,6 @@ func (s transportSender) SendFrame(recipient int, frame []byte, isReply bool) {
 	if isReply {
 		s.transport.SendReply(recipient, admission.GetBatchHash(frame), frame)
 	} else {
-		s.transport.Send(recipient, transport.Data, frame)
+		s.batchLink.Send(recipient, frame)
 	}
 }

@@ -72,6 +72,7 @@ func (n *node) startPool() error {
 
 // attachCoordinator is the membership.Attach of the coordinator's services.
 func (n *node) attachCoordinator(layout *pool.Layout) (detach func(), err error) {
+	n.admission.SetLayout(layout)
 	n.inputSets.SetLayout(layout)
 	n.mixer.SetLayout(layout)
 	n.storage.SetLayout(layout)
@@ -111,6 +112,9 @@ func (n *node) forgetLayoutLoss(previous, status *replica.Status) {
 
 // handOverWorker moves what a leaving worker stores to the remaining machines.
 func (n *node) handOverWorker(ctx context.Context, id pool.WorkerID, leaving pool.Member) error {
+	if err := n.admission.HandOver(ctx, leaving); err != nil {
+		return err
+	}
 	warnings := rate.Sometimes{Interval: time.Minute}
 	return n.storage.HandOver(ctx, id, leaving, func(err error) {
 		warnings.Do(func() { n.operator.logger.Warn("a leaving worker cannot hand over its parts yet", "error", err) })

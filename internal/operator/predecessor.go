@@ -50,6 +50,11 @@ func (b *successorBackend) Submit(ctx context.Context, submissions [][]byte) []w
 	return results
 }
 
+// PassesAll implements admission.Filter.
+func (b *successorBackend) PassesAll() bool {
+	return b.isHandedOver() && len(b.listInheritedRevocations()) == 0
+}
+
 // isHandedOver also holds for a successor that has published inputs. Under an
 // earlier release, all of its operators may have missed or lost the proof.
 func (b *successorBackend) isHandedOver() bool {

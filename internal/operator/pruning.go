@@ -79,7 +79,7 @@ func (o *Operator) pruneFullDisk(ctx context.Context) (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, records.Close()) }()
-	loop, err := o.restoreLoop(records, runclock.New())
+	loop, err := o.restoreLoop(records, runclock.New(), true)
 	if err != nil {
 		return err
 	}

@@ -35,7 +35,8 @@ func (n *node) startJob(spec machine.Job) {
 	case intake.IndexBatch:
 		n.admission.Start(spec)
 		n.inputSets.Start(spec)
-	case intake.SetWindow, intake.IndexExcessBatch, intake.MarkDelivered, intake.AuditLabel, intake.IssueReceipts, intake.SendBatches:
+	case intake.SetWindow, intake.IndexExcessBatch, intake.MarkDelivered, intake.AuditLabel, intake.IssueReceipts, intake.SendBatches,
+		intake.BodyOnWorkers, intake.BodyRestored:
 		n.admission.Start(spec)
 	case intake.BuildInputSet, intake.SubtractInputSet:
 		n.inputSets.Start(spec)

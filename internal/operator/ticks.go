@@ -10,11 +10,15 @@ import (
 	"petrel.example/petrel/internal/machine/replica"
 	"petrel.example/petrel/internal/platform/machineusage"
 	"petrel.example/petrel/internal/platform/parallel"
+	"petrel.example/petrel/internal/service/mixer"
 	"petrel.example/petrel/internal/store"
 )
 
 // lossRollback is the loss that a peer proves with a signature that the disk lacks.
 const lossRollback store.Loss = "rollback"
+
+// workerBytesPerIndexByte is how much more memory a row takes on its worker than on the coordinator, at least.
+const workerBytesPerIndexByte = 4
 
 // tickHandler passes measurements to the replica at each tick, and its status back. Only the event loop calls it.
 type tickHandler struct {
@@ -38,9 +42,10 @@ func (h *tickHandler) reportUsage(r *replica.Replica) {
 // reportFaults tells the replica of a local fault, of the pool's capacity, and of the peers that cannot be dialled.
 func (h *tickHandler) reportFaults(r *replica.Replica) {
 	r.SetImpairment(liveness.Cause(h.node.health.GetLocalFault().Reason))
+	r.SetLacksBodies(!h.node.bodies.HasAllBodies())
 	if capacity := h.node.pool.GetCapacity(); capacity.MaxRowCount > 0 {
-		r.SetMaxRowCount(capacity.MaxRowCount)
 		r.SetWorkerCount(h.node.pool.CountWorkers())
+		r.SetMaxRowCount(min(capacity.MaxRowCount, workerBytesPerIndexByte*mixer.GetMaxRowCount()))
 	}
 	var undialable machine.OperatorSet
 	for _, peer := range h.node.transport.GetPeerStatuses() {

@@ -30,6 +30,9 @@ type Services struct {
 	Parts  parts.Store
 	Logger *slog.Logger
 
+	// StartIntake is nil in the coordinator's process, where the admission service does that work.
+	StartIntake func(*pool.Layout, *inputrows.Distributor) (stop func())
+
 	// These are optional, as in operator.Options.
 	WrapOutput        func(job.File, io.Writer) io.Writer
 	WrapFileServer    func(*bulk.Store) http.Handler
@@ -39,6 +42,10 @@ type Services struct {
 // Attach starts the services of one layout. It is a membership.Attach. keyShare is nil once the key is erased.
 func (s *Services) Attach(layout *pool.Layout, keyShare *decrypt.KeyShare) (detach func(), err error) {
 	rows := inputrows.StartWorker(layout)
+	stopIntake := func() {}
+	if s.StartIntake != nil {
+		stopIntake = s.StartIntake(layout, rows.Distributor)
+	}
 	mixWorker := mixer.StartWorker(layout, mixer.WorkerConfig{
 		NetworkID:         s.Network.ID,
 		Committee:         s.Committee,
@@ -59,6 +66,7 @@ func (s *Services) Attach(layout *pool.Layout, keyShare *decrypt.KeyShare) (deta
 	s.Server.ServeLayout(layout, fileServer)
 	return func() {
 		mixWorker.Close()
+		stopIntake()
 		rows.Close()
 		if err := s.Files.Reset(); err != nil {
 			s.Logger.Warn("cannot remove the work files of a layout", "error", err)

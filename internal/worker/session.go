@@ -15,6 +15,7 @@ import (
 	"petrel.example/petrel/internal/pool/membership"
 	"petrel.example/petrel/internal/roundrecord"
 	"petrel.example/petrel/internal/service/archive/parts"
+	"petrel.example/petrel/internal/service/batchstore"
 	"petrel.example/petrel/internal/store"
 	"petrel.example/petrel/protocol"
 )
@@ -25,10 +26,11 @@ type session struct {
 	operator  int
 	transport *transport.Transport
 	services  Services
+	intake    *intake
 	meter     machineusage.Meter
 }
 
-func startSession(directory *operatordir.WorkerDirectory, setup membership.Setup, logger *slog.Logger) (*session, error) {
+func startSession(directory *operatordir.WorkerDirectory, setup membership.Setup, batches *batchstore.Disk, logger *slog.Logger) (*session, error) {
 	network, err := protocol.ParseNetwork(setup.Network)
 	if err != nil {
 		return nil, fmt.Errorf("the coordinator's network file: %w", err)
@@ -61,12 +63,20 @@ func startSession(directory *operatordir.WorkerDirectory, setup membership.Setup
 		Parts: parts.Store{DataPath: directory.GetPath(operatordir.DataName)},
 	}
 	s.meter = newMeter(peers, setup.LANTraffic, directory.GetPath(operatordir.DataName))
+	if s.intake, err = startIntake(directory.Config, network, peers, batches, logger); err != nil {
+		peers.Close()
+		return nil, err
+	}
+	s.services.StartIntake = s.intake.attachLayout
 	peers.Handle(bulk.Pattern, s.services.Server)
 	peers.Start()
 	return s, nil
 }
 
-func (s *session) AttachSession(mux *pool.Mux) { s.services.Parts.Register(mux) }
+func (s *session) AttachSession(mux *pool.Mux) {
+	s.services.Parts.Register(mux)
+	s.intake.batches.ServeReads(mux)
+}
 
 func (s *session) AttachLayout(layout *pool.Layout, encodedKeyShare []byte) (func(), error) {
 	serveTraces(layout, s.meter)
@@ -102,6 +112,7 @@ func (s *session) GetReport() membership.Report {
 }
 
 func (s *session) Close() {
+	s.intake.close()
 	s.transport.Close()
 	if err := s.services.Files.Close(); err != nil {
 		s.services.Logger.Warn("cannot remove the work files", "error", err)

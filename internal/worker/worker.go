@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"net/http"
 	"net/http/pprof"
+	"path/filepath"
 	"runtime"
 	"time"
 
@@ -20,9 +21,14 @@ import (
 	"petrel.example/petrel/internal/platform/durable"
 	"petrel.example/petrel/internal/platform/memorylimit"
 	"petrel.example/petrel/internal/pool/membership"
+	"petrel.example/petrel/internal/service/batchstore"
 )
 
-const lockName = ".lock"
+const (
+	lockName = ".lock"
+	// batchesName is the entry of the data directory for the bodies of batches.
+	batchesName = "batches"
+)
 
 func newMembershipConfig(directory *operatordir.WorkerDirectory) membership.WorkerConfig {
 	config := directory.Config
@@ -70,12 +76,23 @@ func Run(ctx context.Context, directory *operatordir.WorkerDirectory, logger *sl
 		defer server.Close()
 		go server.Serve(listener)
 	}
+	// A worker whose batches are unreadable must leave the layout, so that the coordinator copies them again.
+	running, fail := context.WithCancelCause(ctx)
+	defer fail(nil)
+	batches, err := batchstore.OpenDisk(filepath.Join(directory.GetPath(operatordir.DataName), batchesName), fail)
+	if err != nil {
+		return err
+	}
+	defer batches.Close()
 	config := newMembershipConfig(directory)
 	config.Logger = logger
 	config.StartServices = func(setup membership.Setup) (membership.Services, error) {
-		return startSession(directory, setup, logger)
+		return startSession(directory, setup, batches, logger)
 	}
-	return membership.RunWorker(ctx, config)
+	if err := membership.RunWorker(running, config); err != nil || ctx.Err() != nil {
+		return err
+	}
+	return context.Cause(running)
 }
 
 // NewAdminMux returns the routes that the admin listeners of all processes have.

@@ -128,17 +128,23 @@ func (m *Machine) fetchTip(account int, tip roundrecord.Tip, delay time.Duration
 }
 
 // continueFetch moves the fetch of stored, if there is one, to the next missing ancestor.
-func (m *Machine) continueFetch(label *labelState, stored *batch, sender int) {
-	header := stored.Batch.Header
-	if finished := label.fetches[stored.tip.Hash]; finished != nil {
+func (m *Machine) continueFetch(label *labelState, stored *batch, verified BatchVerified) {
+	header, sender := stored.Batch.Header, verified.Sender
+	// A single process pushes its lane in order, so a missing ancestor is then not in transit.
+	var delay time.Duration
+	finished := label.fetches[stored.tip.Hash]
+	if verified.IsUnordered && (finished == nil || finished.priority == backgroundPriority) {
+		delay = fetchDelay
+	}
+	if finished != nil {
 		delete(label.fetches, stored.tip.Hash)
 		var next *fetch
 		for _, account := range finished.accounts {
 			label.fetchCounts[account]--
-			next = cmp.Or(m.fetchTip(account, stored.tip, 0), next)
+			next = cmp.Or(m.fetchTip(account, stored.tip, delay), next)
 		}
 		if finished.isCertified {
-			next = m.fetchTip(m.env.Self, stored.tip, 0)
+			next = m.fetchTip(m.env.Self, stored.tip, delay)
 		}
 		m.advanceRange(label, finished, stored, sender)
 		if next != nil {
@@ -148,8 +154,7 @@ func (m *Machine) continueFetch(label *labelState, stored *batch, sender int) {
 	}
 	if sender == header.Source && sender != m.env.Self {
 		label.lastPushTime = m.env.Uptime
-		// A source pushes its lane in order, so a missing ancestor is not in transit.
-		m.fetchTip(sender, stored.tip, 0)
+		m.fetchTip(sender, stored.tip, delay)
 	}
 }
 

@@ -31,6 +31,7 @@ type Machine struct {
 	audits            map[uint64]auditRecord
 	interruptedAudits map[uint64]AuditLabel
 	isAbstaining      bool
+	bodyRequestCount  int
 
 	sealedRound uint64 // The last round that this process has sealed.
 	// inputRound is the last round whose input set is decided, and inputRoot its root.
@@ -82,6 +83,10 @@ func (m *Machine) HandleResult(result machine.Result) {
 	case BatchVerified:
 		m.storeBatch(result)
 		m.sendHeldTips(false)
+	case BodiesMissing:
+		m.requestBodies(result.Tips)
+	case BodyRestored:
+		m.restoreBody(result)
 	case InputSetSubtracted:
 		m.handleSubtraction(result)
 	case LabelAudited:
@@ -136,12 +141,16 @@ func (m *Machine) storeBatch(verified BatchVerified) {
 	}
 
 	m.env.Put(formatKey(idsPrefix, tip), verified.IDs)
-	m.env.PutEncoded(formatKey(bodyPrefix, tip), verified.BodyRecord)
+	if verified.IsOnWorkers {
+		m.env.Start(BodyOnWorkers{header})
+	} else {
+		m.env.PutEncoded(formatKey(bodyPrefix, tip), verified.BodyRecord)
+	}
 	if verified.Sender == m.env.Self {
 		m.env.Start(SendBatches{Recipient: machine.AllPeers, Label: tip.Label, Hashes: []protocol.Hash{tip.Hash}, Frame: verified.Frame})
 		m.openCollection(tip, firstNonce)
 	}
-	stored := &batch{headerRecord: headerRecord{Batch: verified.Batch, StorageAccount: account}, tip: tip}
+	stored := &batch{headerRecord: headerRecord{Batch: verified.Batch, StorageAccount: account, IsOnWorkers: verified.IsOnWorkers}, tip: tip}
 	if stored.isExcess() {
 		m.env.Start(IndexExcessBatch{tip})
 	} else {
@@ -168,7 +177,7 @@ func (m *Machine) storeBatch(verified BatchVerified) {
 		m.env.Put(machine.FormatRoundKey(lanePrefix, tip.Label), header)
 	}
 	m.sendFirstAcks(tip.Label)
-	m.continueFetch(label, stored, verified.Sender)
+	m.continueFetch(label, stored, verified)
 }
 
 func (m *Machine) storeHeader(stored *batch) {

@@ -26,6 +26,10 @@ type BatchVerified struct {
 	// Digests is passed on in IndexBatch, and Frame in the SendBatches of a new batch.
 	Digests []protocol.Hash
 	Frame   []byte
+	// IsOnWorkers says that the workers of a pool have synced the body, which replaces BodyRecord.
+	IsOnWorkers bool
+	// IsUnordered says that the batch may have overtaken its parent, on the way from or to a pool.
+	IsUnordered bool
 }
 
 // ReceiptRequested is the result that asks for IssueReceipts for a held batch.

@@ -39,6 +39,8 @@ type headerRecord struct {
 	// IsAcked says that this operator has signed an ack, and Acks is the quorum in its receipts.
 	IsAcked bool                 `cbor:",omitempty"`
 	Acks    []protocol.Signature `cbor:",omitempty"`
+	// IsOnWorkers says that the batch has no body record.
+	IsOnWorkers bool `cbor:",omitempty"`
 }
 
 // isExcess reports whether the batch is beyond the first quota of its source.
@@ -165,11 +167,15 @@ func scanShard(records Records, prefix string, recordSize int, label uint64, sha
 
 // ScanHeaders calls visit for every stored batch. isExcess is set if its job was IndexExcessBatch.
 func ScanHeaders(records Records, visit func(header protocol.BatchHeader, isExcess bool) error) error {
+	return scanHeaderRecords(records, func(record headerRecord) error { return visit(record.Batch.Header, record.isExcess()) })
+}
+
+func scanHeaderRecords(records Records, visit func(headerRecord) error) error {
 	return records.Scan(headerPrefix, func(_ string, value []byte) error {
 		var record headerRecord
 		if err := machine.Decode(value, &record); err != nil {
 			return err
 		}
-		return visit(record.Batch.Header, record.isExcess())
+		return visit(record)
 	})
 }

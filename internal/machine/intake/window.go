@@ -34,6 +34,9 @@ func (w Window) CanStore(label uint64) bool {
 		!w.Configuration.Settings(label).IsAfterFinalRound(label)
 }
 
+// GetFirstRetainedLabel returns the first label whose batches are kept.
+func (w Window) GetFirstRetainedLabel() uint64 { return getFirstRetainedLabel(w.PublishedRound) }
+
 // GetOpenTime returns the time from which label is acked.
 func (w Window) GetOpenTime(label uint64) time.Time {
 	network := w.Configuration.Network()

@@ -19,6 +19,15 @@ func (r *Replica) SetImpairment(cause liveness.Cause) {
 	r.reportCause()
 }
 
+// SetLacksBodies reports whether some stored batch that an unpublished round can take is only on workers that
+// are gone. The operator then signs no ack, close, seal, proposal, vote or commit, as if it had crashed.
+func (r *Replica) SetLacksBodies(lacksBodies bool) {
+	if r.lacksBodies != lacksBodies {
+		r.lacksBodies = lacksBodies
+		r.advance()
+	}
+}
+
 // ObserveActivity reports that bulk data has arrived from the authenticated peer sender.
 // The peer is then not suspected while its heartbeats wait behind that data.
 func (r *Replica) ObserveActivity(sender int) { r.detector.ObserveActivity(sender) }
@@ -50,6 +59,8 @@ func (r *Replica) getCause() liveness.Cause {
 		return liveness.CauseAbstaining
 	case r.impairment != "":
 		return r.impairment
+	case r.lacksBodies:
+		return liveness.CauseAbstaining
 	case r.detector.IsClockWrong():
 		return liveness.CauseWrongClock
 	case !r.publisher.IsCaughtUp() || r.detector.HasMissedRounds() || r.env.Uptime-r.upToDateAt > maxLag:

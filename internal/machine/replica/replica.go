@@ -37,6 +37,8 @@ type Config struct {
 	Nonce   uint64
 	Host    recovery.Host
 	Cascade cascade.Options
+	// LacksBodies is the first value of SetLacksBodies.
+	LacksBodies bool
 	// MaxRowCount is the size of the largest round that fits the memory of this process. 0 means unlimited.
 	MaxRowCount int
 }
@@ -63,9 +65,10 @@ type Replica struct {
 	isRunning       bool
 	deferredResults []machine.Result
 
-	slowness   slownessState
-	impairment liveness.Cause
-	upToDateAt time.Duration // When this operator last kept up with the certified rounds.
+	slowness    slownessState
+	impairment  liveness.Cause
+	lacksBodies bool          // The argument of SetLacksBodies.
+	upToDateAt  time.Duration // When this operator last kept up with the certified rounds.
 }
 
 var _ machine.Machine = (*Replica)(nil)
@@ -73,7 +76,7 @@ var _ machine.Machine = (*Replica)(nil)
 // New returns a replica with no state. It is recovering until peers have answered.
 func New(config Config) *Replica {
 	env := &machine.Env{Self: config.Self, Network: config.Network}
-	r := &Replica{env: env, amendments: amendmentPool{env: env}}
+	r := &Replica{env: env, amendments: amendmentPool{env: env}, lacksBodies: config.LacksBodies}
 	r.setConfiguration(0, protocol.NewConfiguration(config.Network))
 	r.inputSets = make(map[uint64]intake.InputSetBuilt)
 	r.witness = recovery.NewWitness(env, config.Keys)
@@ -114,7 +117,7 @@ func (h agreementHost) IsSuspected(operator int) bool {
 // MaySign excludes certified rounds. Peers forget their decisions, so an operator that
 // returns among malicious ones could otherwise decide such a round again, unnoticed.
 func (h agreementHost) MaySign(round uint64) bool {
-	return h.replica.recovery.MaySign(round) && round > h.replica.publisher.GetHighestRound()
+	return h.replica.recovery.MaySign(round) && !h.replica.lacksBodies && round > h.replica.publisher.GetHighestRound()
 }
 
 func (h agreementHost) ListAmendments() []protocol.Amendment {
@@ -263,7 +266,7 @@ func (r *Replica) TakeEffects() machine.Effects {
 // advance passes on whatever the last step has changed in one machine to the others.
 func (r *Replica) advance() {
 	r.followPublisher()
-	r.intake.SetAbstaining(r.recovery.GetAbstentionRound() > 0)
+	r.intake.SetAbstaining(r.recovery.GetAbstentionRound() > 0 || r.lacksBodies)
 	r.followRecovery()
 	r.checkForks()
 	r.adoptDecisions()

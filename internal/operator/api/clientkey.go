@@ -23,17 +23,21 @@ func withClientKey(ctx context.Context, clientKey string) context.Context {
 	return context.WithValue(ctx, clientKeyContextKey{}, clientKey)
 }
 
-// identifyClient returns the client key of request. Each reverse proxy appends its
+func identifyClient(request *http.Request, trustedProxies []netip.Prefix) string {
+	return fairness.FormatClientKey(findClientAddress(request, trustedProxies))
+}
+
+// findClientAddress returns the address of the client of request. Each reverse proxy appends its
 // own client's address to X-Forwarded-For, so the list is read from its end for as
 // long as the address that vouches for the next is in trustedProxies. A TCP peer on
 // loopback is always trusted.
-func identifyClient(request *http.Request, trustedProxies []netip.Prefix) string {
+func findClientAddress(request *http.Request, trustedProxies []netip.Prefix) netip.Addr {
 	address := parseRemoteAddress(request.RemoteAddr)
 	isTrusted := func() bool {
 		return slices.ContainsFunc(trustedProxies, func(proxies netip.Prefix) bool { return proxies.Contains(address.Unmap()) })
 	}
 	if !address.IsLoopback() && !isTrusted() {
-		return fairness.FormatClientKey(address)
+		return address
 	}
 	for _, text := range slices.Backward(strings.Split(strings.Join(request.Header.Values("X-Forwarded-For"), ","), ",")) {
 		forwarded, err := netip.ParseAddr(strings.TrimSpace(text))
@@ -44,7 +48,7 @@ func identifyClient(request *http.Request, trustedProxies []netip.Prefix) string
 			break
 		}
 	}
-	return fairness.FormatClientKey(address)
+	return address
 }
 
 // parseRemoteAddress returns the zero address for a connection that is not TCP.

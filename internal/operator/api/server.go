@@ -65,7 +65,8 @@ type Config struct {
 // Server is the public HTTP API of one operator.
 type Server struct {
 	config      Config
-	backend     Backend
+	backend     Backend // Nil on a worker.
+	submit      func(ctx context.Context, submissions [][]byte) []wire.SubmitResult
 	networkFile []byte
 	explorer    map[string]http.HandlerFunc
 	mux         *http.ServeMux
@@ -87,15 +88,31 @@ type Server struct {
 
 // New returns a server that is ready for Serve.
 func New(config Config) *Server {
+	s := newServer(config)
+	s.backend, s.submit = config.Backend, config.Backend.Submit
+	s.networkFile, s.explorer = config.Network.Encode(), explorer.NewHandlers()
+	s.inputIndexes = newIndexCache(config.Backend, indexCacheCapacity)
+	s.handovers = &handoverStore{directory: config.PredecessorDirectory, network: config.Network, handovers: LoadHandovers(config.PredecessorDirectory, config.Network)}
+	routesByPath := map[string][]route{}
+	for _, route := range s.listRoutes() {
+		routesByPath[route.path] = append(routesByPath[route.path], route)
+	}
+	for _, routes := range routesByPath {
+		s.addRoutes(routes...)
+	}
+	s.addRoutes(route{http.MethodGet, "/", s.serveExplorer})
+	s.mux.HandleFunc("/v1/", func(writer http.ResponseWriter, _ *http.Request) { writeProblem(writer, errNoSuchPath) })
+	return s
+}
+
+// newServer returns a server with all its limits and no routes.
+func newServer(config Config) *Server {
 	config.Logger = cmp.Or(config.Logger, slog.Default())
 	config.MaxConnections = capToDescriptorLimit(cmp.Or(config.MaxConnections, DefaultMaxConnections))
 	poolBytesPerSecond := float64(cmp.Or(config.DownloadBytesPerSecond, DefaultDownloadBytesPerSecond)) / 2
 	shutdownContext, endLongPolls := context.WithCancel(context.Background())
 	s := &Server{
 		config:          config,
-		backend:         config.Backend,
-		networkFile:     config.Network.Encode(),
-		explorer:        explorer.NewHandlers(),
 		mux:             http.NewServeMux(),
 		shutdownContext: shutdownContext,
 		connections:     newConnectionTable(config.MaxConnections),
@@ -107,8 +124,6 @@ func New(config Config) *Server {
 		uploadBudget:    newFairBudget(maxBufferedUploadSize),
 		resultDownloads: newDownloadPool(poolBytesPerSecond),
 		auditDownloads:  newDownloadPool(poolBytesPerSecond),
-		inputIndexes:    newIndexCache(config.Backend, indexCacheCapacity),
-		handovers:       &handoverStore{directory: config.PredecessorDirectory, network: config.Network, handovers: LoadHandovers(config.PredecessorDirectory, config.Network)},
 	}
 	s.httpServer = &http.Server{
 		Handler:           s,
@@ -129,15 +144,6 @@ func New(config Config) *Server {
 	// Without HTTP/2 streams, the connection limit also bounds the requests in progress.
 	s.httpServer.Protocols.SetHTTP1(true)
 	s.httpServer.RegisterOnShutdown(endLongPolls)
-	routesByPath := map[string][]route{}
-	for _, route := range s.listRoutes() {
-		routesByPath[route.path] = append(routesByPath[route.path], route)
-	}
-	for _, routes := range routesByPath {
-		s.addRoutes(routes...)
-	}
-	s.addRoutes(route{http.MethodGet, "/", s.serveExplorer})
-	s.mux.HandleFunc("/v1/", func(writer http.ResponseWriter, _ *http.Request) { writeProblem(writer, errNoSuchPath) })
 	return s
 }
 

@@ -136,7 +136,7 @@ func (s *Server) submitAll(ctx context.Context, submissions [][]byte) []wire.Sub
 	if len(parsed) == 0 {
 		return results
 	}
-	for i, result := range s.backend.Submit(ctx, parsed) {
+	for i, result := range s.submit(ctx, parsed) {
 		if result.Problem != nil {
 			problem := *result.Problem
 			problem.SubmissionID = (*protocol.Submission)(parsed[i]).ID(s.config.Network.ID).String()

@@ -8,6 +8,7 @@ import (
 	"io"
 	"io/fs"
 	"log/slog"
+	"net/url"
 	"os"
 	"path/filepath"
 
@@ -34,6 +35,9 @@ type WorkerConfig struct {
 	PeerAddress    string             `toml:"peer_address" comment:"HOST:PORT at which the other operators reach this worker."`
 	PeerListen     string             `toml:"peer_listen" comment:"HOST:PORT on which to accept them. An empty HOST means every interface."`
 	LANListen      string             `toml:"lan_listen" comment:"HOST:PORT on which to accept the pool's other workers. An empty HOST means\nthe interface that reaches the coordinator. '' also selects a free port."`
+	APIListen      string             `toml:"api_listen" comment:"HOST:PORT on which to serve the public API to a load balancer, over plain HTTP, or ''."`
+	CoordinatorAPI string             `toml:"coordinator_api" comment:"The URL of the coordinator's api_listen, which answers all requests but submissions."`
+	TrustedProxies []AddressRange     `toml:"trusted_proxies" comment:"Load balancers whose X-Forwarded-For names the client, such as ['10.0.0.0/24']."`
 	AdminListen    string             `toml:"admin_listen" comment:"HOST:PORT for process metrics and pprof, or ''. It has no authentication: keep it private."`
 	LogLevel       slog.Level         `toml:"log_level" comment:"DEBUG, INFO, WARN or ERROR."`
 	LogFormat      string             `toml:"log_format" comment:"'text' for key=value lines, or 'json'."`
@@ -63,10 +67,18 @@ func (c *WorkerConfig) Complete() error {
 	c.PeerListen = cmp.Or(c.PeerListen, DeriveListenAddress(c.PeerAddress))
 	return cmp.Or(
 		CheckDialAddress("coordinator", c.Coordinator), CheckDialAddress("peer_address", c.PeerAddress),
-		validateLogFormat(c.LogFormat),
-		validateListeners(listenerSetting{"peer_listen", c.PeerListen, true},
+		validateLogFormat(c.LogFormat), c.validateCoordinatorAPI(),
+		validateListeners(listenerSetting{"peer_listen", c.PeerListen, true}, listenerSetting{"api_listen", c.APIListen, false},
 			listenerSetting{"lan_listen", c.LANListen, false}, listenerSetting{"admin_listen", c.AdminListen, false}),
 	)
+}
+
+func (c WorkerConfig) validateCoordinatorAPI() error {
+	parsed, err := url.Parse(c.CoordinatorAPI)
+	if c.APIListen != "" && (err != nil || parsed.Host == "" || parsed.Scheme != "http" && parsed.Scheme != "https") {
+		return fmt.Errorf("coordinator_api %q: api_listen needs a URL such as http://10.0.0.1:8080", c.CoordinatorAPI)
+	}
+	return nil
 }
 
 // NewLogger returns a logger with the configured level and format.

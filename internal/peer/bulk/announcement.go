@@ -51,11 +51,9 @@ func decodeAnnouncement(reader io.Reader) (announcement pool.Announcement, err e
 	return announcement, nil
 }
 
-// FetchAnnouncement asks the coordinator of peer for its announcement, which later downloads use.
-// That of a single process has no ID.
-func (d *Downloader) FetchAnnouncement(ctx context.Context, peer int) (pool.Announcement, error) {
-	coordinator := endpointClient{client: d.client}
-	response, err := OpenPath(ctx, coordinator, peer, MultiSourceConnections.First, announcementName.FormatPath())
+// FetchAnnouncement asks the coordinator of peer for its announcement. That of a single process has no ID.
+func FetchAnnouncement(ctx context.Context, client EndpointClient, peer int) (pool.Announcement, error) {
+	response, err := OpenPath(ctx, endpointClient{client: client}, peer, MultiSourceConnections.First, announcementName.FormatPath())
 	if err != nil {
 		return pool.Announcement{}, err
 	}
@@ -63,6 +61,15 @@ func (d *Downloader) FetchAnnouncement(ctx context.Context, peer int) (pool.Anno
 	announcement, err := decodeAnnouncement(response.Body)
 	if err != nil {
 		return pool.Announcement{}, blameSource(peer, fmt.Errorf("invalid announcement: %w", err))
+	}
+	return announcement, nil
+}
+
+// FetchAnnouncement is the function of that name. Later downloads use its result.
+func (d *Downloader) FetchAnnouncement(ctx context.Context, peer int) (pool.Announcement, error) {
+	announcement, err := FetchAnnouncement(ctx, d.client, peer)
+	if err != nil {
+		return announcement, err
 	}
 	d.announcements.Store(peer, announcement)
 	compareSizes := func(a, b share) int { return int(a.extents.GetSize() - b.extents.GetSize()) }

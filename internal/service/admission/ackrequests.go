@@ -20,7 +20,7 @@ type ackRequest struct {
 // queueAckRequests asks for the acks of those batches of waiting that have no recent collection.
 // The caller repeats it, so it stops at a full queue.
 func (s *Service) queueAckRequests(ctx context.Context, waiting []*candidate) {
-	class := requestClass{s.config.GetClientKey(ctx), len(waiting) > 1}
+	class := requestClass{s.identifyClient(ctx), len(waiting) > 1}
 	for i, c := range waiting {
 		batch := c.entry.batch
 		if last := batch.ackRequestTime.Load(); i > 0 && batch == waiting[i-1].entry.batch || last != nil && time.Since(*last) < minAckRequestInterval {

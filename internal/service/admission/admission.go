@@ -1,6 +1,9 @@
 // Package admission is the I/O shell of package intake. It verifies clients'
 // submissions, groups them into batches and answers with receipts or refusals.
 // It also sends batches to peers, and verifies those that peers send.
+//
+// In a pool, each Worker does the same for the submissions and batches that reach it, and stores their
+// bodies. The Service then gets only their IDs. It alone has the index, checks the capacity and signs.
 package admission
 
 import (
@@ -12,12 +15,11 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-
 	"petrel.example/petrel/client/wire"
 	"petrel.example/petrel/internal/machine"
 	"petrel.example/petrel/internal/machine/intake"
 	"petrel.example/petrel/internal/roundrecord"
+	"petrel.example/petrel/internal/service/batchstore"
 	"petrel.example/petrel/protocol"
 )
 
@@ -52,6 +54,7 @@ type Config struct {
 	Network *protocol.Network
 	Signer  roundrecord.Signer
 	Store   Store
+	Bodies  *batchstore.Locator
 	// Deliver passes results to the intake machine, in call order.
 	Deliver func(machine.Result)
 	// WaitForSync returns once the writes of all delivered results are synced, or the operator stops.
@@ -72,41 +75,35 @@ type Config struct {
 	// ReportEvidence receives evidence and the file that it names, if any, at most once
 	// for each kind, source and label.
 	ReportEvidence func(evidence roundrecord.Evidence, body []byte)
-	ReadRound      func(round uint64) (PublishedRound, error)
-	Logger         *slog.Logger
+	// GetFilter returns the coordinator's own way to submit, or nil while it has none. Only a pool needs it.
+	GetFilter func() Filter
+	ReadRound func(round uint64) (PublishedRound, error)
+	Logger    *slog.Logger
 }
 
 // Service runs the jobs of the intake machine, except BuildInputSet.
 type Service struct {
-	config  Config
-	ctx     context.Context
-	cancel  context.CancelFunc
-	workers sync.WaitGroup
-	// stopSignals are all closed with ctx. Thousands of requests would contend for the lock of one channel.
-	stopSignals [256]chan struct{}
-
-	// window is nil until the machine has started.
-	window   atomic.Pointer[intake.Window]
-	index    *index
-	refusals refusalCache
-	passes   passSchedule
+	*verifier
+	config Config
+	index  *index
 	// publishedSample has the rounds with rows that this process has seen published.
 	publishedSample atomic.Pointer[mixingSample]
 
 	runningRequestCount atomic.Int64
-	requests            *fairQueue[requestClass, *request]
 	ackRequests         *fairQueue[requestClass, ackRequest]
-	// lanes maps a label to its *ownLane. Only the batcher changes it.
+	// laneMutex is held from the search for a new batch's IDs until its delivery, so that concurrent copies cannot race.
+	laneMutex sync.Mutex
+	// lanes maps a label to its *ownLane. Only the holder of laneMutex changes it.
 	lanes sync.Map
 	// laneID is random, so that it is new also after the loss of the disk.
 	laneID uint64
 
-	received *fairQueue[int, receivedBatch]
-	// receiveBudgets[peer] bounds the submissions from peer that await verification.
-	receiveBudgets []*semaphore.Weighted
 	duplicateBytes atomic.Int64
 	// sendQueues is indexed by recipient, with machine.AllPeers at 0.
 	sendQueues []chan intake.SendBatches
+
+	// windowChanged is replaced and closed after each change of the window.
+	windowChanged atomic.Pointer[chan struct{}]
 }
 
 // New indexes the stored batches and starts the service.
@@ -115,20 +112,14 @@ func New(config Config) (*Service, error) {
 		config:      config,
 		index:       newIndex(config.Self),
 		laneID:      rand.Uint64(),
-		requests:    newFairQueue[requestClass, *request](),
 		ackRequests: newFairQueue[requestClass, ackRequest](),
-		received:    newFairQueue[int, receivedBatch](),
-		passes:      passSchedule{receivePassEnded: make(chan struct{}, 1)},
 	}
 	if err := s.index.loadBatches(config.Store); err != nil {
 		return nil, err
 	}
+	s.verifier = newVerifier(context.Background(), config.Network, config.GetClientKey, s.index.findEntry)
+	s.windowChanged.Store(new(make(chan struct{})))
 	s.publishedSample.Store(&mixingSample{})
-	s.ctx, s.cancel = context.WithCancel(context.Background())
-	for i := range s.stopSignals {
-		s.stopSignals[i] = make(chan struct{})
-		context.AfterFunc(s.ctx, func() { close(s.stopSignals[i]) })
-	}
 	for recipient := range config.Network.OperatorCount() + 1 {
 		capacity := maxQueuedReplies
 		if recipient == machine.AllPeers {
@@ -136,33 +127,14 @@ func New(config Config) (*Service, error) {
 		}
 		queue := make(chan intake.SendBatches, capacity)
 		s.sendQueues = append(s.sendQueues, queue)
-		s.receiveBudgets = append(s.receiveBudgets, semaphore.NewWeighted(maxUnverifiedPerPeer))
 		s.workers.Go(func() { s.runSender(queue) })
 	}
-	s.workers.Go(s.runBatcher)
+	s.workers.Go(func() { s.runRequestPasses(s.processRequests) })
 	s.workers.Go(s.runAckRequester)
-	s.workers.Go(s.runLoadMonitor)
+	s.workers.Go(func() { s.runLoadMonitor(s.assessBacklogs) })
 	s.workers.Go(s.runReceiver)
+	s.workers.Go(s.requestMissingBodies)
 	return s, nil
-}
-
-func (s *Service) getStopSignal() <-chan struct{} { return s.stopSignals[rand.N(len(s.stopSignals))] }
-
-const loadCheckInterval = 20 * time.Millisecond
-
-// runLoadMonitor watches the queues, also while no request arrives and while a pass takes long.
-func (s *Service) runLoadMonitor() {
-	for ticks := time.Tick(loadCheckInterval); s.ctx.Err() == nil; <-ticks {
-		s.passes.sampleRate(loadCheckInterval)
-		s.refuseOverdueRequests()
-		s.assessBacklogs()
-	}
-}
-
-// Close stops the service. Running and later Submit calls return refusals.
-func (s *Service) Close() {
-	s.cancel()
-	s.workers.Wait()
 }
 
 // Start runs job without blocking. It ignores the jobs of other services.
@@ -174,6 +146,12 @@ func (s *Service) Start(job machine.Job) {
 		s.index.recordCutoffs(previous.ClosedRound, job.Window.ClosedRound)
 		s.window.Store(&job.Window)
 		s.index.deleteLabelsBelow(job.Window.PublishedRound)
+		s.config.Bodies.SetWindow(job.Window)
+		close(*s.windowChanged.Swap(new(make(chan struct{}))))
+	case intake.BodyOnWorkers:
+		s.config.Bodies.AddBatch(job.Header)
+	case intake.BodyRestored:
+		s.config.Bodies.RemoveBatch(job.Tip)
 	case intake.IndexBatch:
 		s.index.addStoredBatch(job)
 	case intake.IndexExcessBatch:
@@ -187,6 +165,9 @@ func (s *Service) Start(job machine.Job) {
 	case intake.IssueReceipts:
 		s.index.setAcks(job.Tip, job.Acks)
 	case intake.SendBatches:
+		if s.releaseWorkerBatch(job) {
+			return
+		}
 		select {
 		case s.sendQueues[job.Recipient] <- job:
 		default: // The recipients fetch what they lack.

@@ -1,7 +1,6 @@
 package admission
 
 import (
-	"time"
 	"weak"
 
 	"petrel.example/petrel/client/wire"
@@ -12,51 +11,12 @@ import (
 	"petrel.example/petrel/protocol"
 )
 
-const (
-	// maxBatchSize lets peers verify one batch of a pass while the next is in transit.
-	maxBatchSize = 1024
-	// maxQueueDelay is how long a request may wait while more than shortQueueSize submissions do.
-	maxQueueDelay  = 500 * time.Millisecond
-	shortQueueSize = 256
-)
+// maxBatchSize lets peers verify one batch of a pass while the next is in transit.
+const maxBatchSize = 1024
 
-// batcher is the state of the only goroutine that extends this operator's lanes.
-// Because it alone checks for an ID and inserts it, concurrent copies cannot race.
-type batcher struct {
-	*Service
-}
-
-func (s *Service) runBatcher() {
-	b := batcher{s}
-	for {
-		requests := s.requests.waitForItems(s.ctx, s.passes.waitForBatcherShare(s.ctx))
-		if requests == nil {
-			return
-		}
-		startTime, submissionCount := time.Now(), 0
-		b.processRequests(requests)
-		for _, processed := range requests {
-			submissionCount += len(processed.candidates)
-			close(processed.isDone)
-		}
-		time.Sleep(s.passes.getBatchInterval(submissionCount/len(requests)) - time.Since(startTime))
-	}
-}
-
-// refuseOverdueRequests ends the requests that have waited for maxQueueDelay. It leaves a short
-// queue, because a refusal there would hardly speed up another request.
-func (s *Service) refuseOverdueRequests() {
-	oldestStartTime := time.Now().Add(-maxQueueDelay)
-	for _, overdue := range s.requests.removeExcess(shortQueueSize, func(r *request) bool { return r.startTime.Before(oldestStartTime) }) {
-		refuseAll(overdue.candidates, problemQueueFull)
-		close(overdue.isDone)
-	}
-}
-
-func (b *batcher) processRequests(requests []*request) {
-	current := b.getConditions()
-	b.deleteLanesBelow(current.window.ClosedRound)
-
+// processRequests gives each candidate an entry or a problem.
+func (s *Service) processRequests(requests []*request) {
+	current := s.getConditions()
 	var unverified []*candidate
 	fullLabels := map[uint64]*wire.Problem{}
 	for _, queued := range requests {
@@ -66,15 +26,18 @@ func (b *batcher) processRequests(requests []*request) {
 		}
 		for _, c := range queued.candidates {
 			if c.problem = current.checkLabel(c.id.Label); c.problem == nil {
-				c.problem = b.refuseEarly(current, c.id, fullLabels)
+				c.problem = s.refuseEarly(current, c.id, fullLabels)
 			}
 			if c.problem == nil && !queued.isVerified {
 				unverified = append(unverified, c)
 			}
 		}
 	}
-	b.verifyCandidates(current.window.Configuration, unverified)
+	s.verifyCandidates(current.window.Configuration, unverified)
 
+	s.laneMutex.Lock()
+	defer s.laneMutex.Unlock()
+	s.deleteLanesBelow(current.window.ClosedRound)
 	// Deduplication follows verification, so that only valid bytes claim an ID.
 	firstByID := make(map[protocol.SubmissionID]*candidate, len(unverified))
 	byLabel := map[uint64][]*candidate{}
@@ -84,22 +47,22 @@ func (b *batcher) processRequests(requests []*request) {
 			if c.problem != nil {
 				continue
 			}
-			c.entry = b.index.findEntry(c.id)
+			c.entry = s.index.findEntry(c.id)
 			known := c.entry.batch
 			if firstByID[c.id] != nil {
 				repeated = append(repeated, c)
-			} else if known == nil || queued.isRebatch && !known.isAcked() && b.canRebatch(known.header) {
+			} else if known == nil || queued.isRebatch && !known.isAcked() && s.canRebatch(known.header) {
 				firstByID[c.id] = c
 				byLabel[c.id.Label] = append(byLabel[c.id.Label], c)
 			}
 		}
 	}
 	for label, candidates := range byLabel {
-		b.replaceExcessLane(label)
-		accepted := b.applyCapacity(current, label, candidates)
-		for len(accepted) > 0 && b.getTransitCapacity(current, label) > 0 {
-			count := min(len(accepted), maxBatchSize, b.getTransitCapacity(current, label))
-			b.appendBatch(current, label, accepted[:count])
+		s.replaceExcessLane(label)
+		accepted := s.applyCapacity(current, label, candidates)
+		for len(accepted) > 0 && s.getTransitCapacity(current, label) > 0 {
+			count := min(len(accepted), maxBatchSize, s.getTransitCapacity(current, label))
+			s.appendBatch(current, label, accepted[:count])
 			accepted = accepted[count:]
 		}
 		refuseAll(accepted, problemPaced)
@@ -111,14 +74,14 @@ func (b *batcher) processRequests(requests []*request) {
 
 // refuseEarly returns the refusal for a new ID whose round is full, so that overload does not take the
 // cores from the rounds for its verification. problems caches the result for each label.
-func (b *batcher) refuseEarly(current conditions, id protocol.SubmissionID, problems map[uint64]*wire.Problem) *wire.Problem {
+func (s *Service) refuseEarly(current conditions, id protocol.SubmissionID, problems map[uint64]*wire.Problem) *wire.Problem {
 	if _, isKnown := problems[id.Label]; !isKnown {
 		problems[id.Label] = nil
-		if capacity, problem := b.getMixingCapacity(current, id.Label); capacity == 0 {
+		if capacity, problem := s.getMixingCapacity(current, id.Label); capacity == 0 {
 			problems[id.Label] = problem
 		}
 	}
-	if problems[id.Label] == nil || b.IsPending(id) {
+	if problems[id.Label] == nil || s.IsPending(id) {
 		return nil
 	}
 	return problems[id.Label]
@@ -127,8 +90,8 @@ func (b *batcher) refuseEarly(current conditions, id protocol.SubmissionID, prob
 // applyCapacity returns the candidates to batch, and refuses the other new ones.
 // A copy makes no new promise, so only the quota and the backlog of this source limit it.
 // Beyond those it keeps the entry that it has.
-func (b *batcher) applyCapacity(current conditions, label uint64, candidates []*candidate) (accepted []*candidate) {
-	capacity, problem := b.getCapacity(current, label)
+func (s *Service) applyCapacity(current conditions, label uint64, candidates []*candidate) (accepted []*candidate) {
+	capacity, problem := s.getCapacity(current, label)
 	var copies []*candidate
 	for _, c := range candidates {
 		switch {
@@ -140,36 +103,41 @@ func (b *batcher) applyCapacity(current conditions, label uint64, candidates []*
 			c.problem = problem
 		}
 	}
-	if b.hasBacklog(current, label) {
+	if s.hasBacklog(current, label) {
 		return accepted
 	}
-	ownCount, _ := b.index.countOwn(label)
+	ownCount, _ := s.index.countOwn(label)
 	quota := current.window.Configuration.Settings(label).MaxRoundSize - ownCount - len(accepted)
 	return append(accepted, copies[:min(len(copies), max(quota, 0))]...)
 }
 
-// appendBatch signs the next batch of label and hands it to the machine.
-func (b *batcher) appendBatch(current conditions, label uint64, candidates []*candidate) {
-	ids := make([]protocol.SubmissionID, len(candidates))
-	digests := make([]protocol.Hash, len(candidates))
-	body := make([]byte, 0, len(candidates)*protocol.SubmissionSize)
+// joinCandidates returns the body and the IDs of a batch of candidates.
+func joinCandidates(candidates []*candidate) (body []byte, ids []protocol.SubmissionID) {
+	body, ids = make([]byte, 0, len(candidates)*protocol.SubmissionSize), make([]protocol.SubmissionID, len(candidates))
 	for i, c := range candidates {
-		ids[i], digests[i] = c.id, c.digest
-		body = append(body, c.submission[:]...)
+		body, ids[i] = append(body, c.submission[:]...), c.id
+	}
+	return body, ids
+}
+
+// appendBatch signs the next batch of label and hands it to the machine.
+func (s *Service) appendBatch(current conditions, label uint64, candidates []*candidate) {
+	body, ids := joinCandidates(candidates)
+	digests := make([]protocol.Hash, len(candidates))
+	for i, c := range candidates {
+		digests[i] = c.digest
 	}
 	tree := roundrecord.NewIDTree(ids)
-	signed := b.openLane(label).Append(b.config.Signer, len(ids), tree.Root(), contenthash.Sum(body))
+	signed := s.openLane(label).Append(s.config.Signer, len(ids), tree.Root(), contenthash.Sum(body))
 
 	batch := newIndexedBatch(signed.Header, roundrecord.EncodeIDs(ids), digests)
 	batch.tree = weak.Make(tree)
-	batch.ackRequestTime.Store(new(time.Now()))
-	b.index.addBatch(batch)
+	s.trackAcks(current, batch, tree)
 	for i, c := range candidates {
 		c.entry = entry{batch, i}
 	}
-	b.trackAcks(current, batch, tree)
-	b.config.Deliver(intake.BatchVerified{
-		Sender: b.config.Self, Batch: signed, IDs: batch.encodedIDs,
+	s.config.Deliver(intake.BatchVerified{
+		Sender: s.config.Self, Batch: signed, IDs: batch.encodedIDs,
 		BodyRecord: machine.Encode(body), Digests: digests, Frame: machine.Encode(batchFrame{signed, body}),
 	})
 }

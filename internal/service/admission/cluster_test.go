@@ -15,6 +15,7 @@ import (
 	"petrel.example/petrel/internal/machine/intake"
 	"petrel.example/petrel/internal/operator/api"
 	"petrel.example/petrel/internal/roundrecord"
+	"petrel.example/petrel/internal/service/batchstore"
 	"petrel.example/petrel/internal/store"
 	"petrel.example/petrel/internal/testing/testnet"
 	"petrel.example/petrel/protocol"
@@ -108,8 +109,10 @@ func (c *cluster) startNode(self int) {
 	}
 	m := intake.New(env)
 	c.requireNoError(n.Load(m.Restore))
+	bodies, err := batchstore.NewLocator(n.Store)
+	c.requireNoError(err)
 	n.Service, err = New(Config{
-		Self: self, Network: c.network.Network, Signer: env.Keys, Store: n, GetTime: c.getTime,
+		Self: self, Network: c.network.Network, Signer: env.Keys, Store: n, Bodies: bodies, GetTime: c.getTime,
 		Deliver: func(result machine.Result) { n.steps <- func(m *intake.Machine) { m.HandleResult(result) } },
 		SendFrame: func(recipient int, frame []byte, _ bool) {
 			if peer := c.getNode(recipient); peer != nil {
@@ -121,6 +124,7 @@ func (c *cluster) startNode(self int) {
 		GetHealth:         func() Health { return *n.health.Load() },
 		GetClientKey:      func(context.Context) string { return "" },
 		GetReplyExtension: api.GetReplyExtension,
+		GetFilter:         func() Filter { return openFilter{n.Service} },
 		Logger:            slog.New(slog.DiscardHandler),
 		ReadRound:         c.readRound,
 		ReportEvidence:    func(evidence roundrecord.Evidence, _ []byte) { n.evidence <- evidence },
@@ -182,9 +186,13 @@ func encodeAll(submissions []*protocol.Submission) [][]byte {
 
 // submitAll submits to operator, verifies every receipt and counts the results by code.
 func (c *cluster) submitAll(ctx context.Context, operator int, submissions []*protocol.Submission) map[wire.Code]int {
+	return c.countResults(submissions, c.getNode(operator).Submit(ctx, encodeAll(submissions)))
+}
+
+func (c *cluster) countResults(submissions []*protocol.Submission, results []wire.SubmitResult) map[wire.Code]int {
 	counts := map[wire.Code]int{}
 	verifier := protocol.NewCachingVerifier(c.network)
-	for i, result := range c.getNode(operator).Submit(ctx, encodeAll(submissions)) {
+	for i, result := range results {
 		if problem := result.Problem; problem != nil {
 			counts[problem.Code]++
 			if result.Receipt != nil || problem.Code.IsRetryable() != (problem.RetryAfterSeconds > 0) {

@@ -30,6 +30,10 @@ type indexedBatch struct {
 	// ackRequestTime is when the machine last began to collect acks.
 	ackRequestTime atomic.Pointer[time.Time]
 
+	// isSynced is set for a batch that a worker sends, and is closed once it may.
+	isSynced  chan struct{}
+	signature protocol.Signature // Of such a batch.
+
 	treeMutex sync.Mutex
 	// tree is weak because after the first receipts only a copy needs it.
 	tree weak.Pointer[roundrecord.Tree]

@@ -17,7 +17,7 @@ const deliveryTime = 200 * time.Millisecond
 
 // ownLane is this process's lane of one label, with the batches that wait for acks.
 type ownLane struct {
-	*intake.Lane // Used only by the batcher.
+	*intake.Lane // Service.laneMutex guards it.
 	id           uint64
 	isNew        bool // This process has opened it.
 	// wasBackedUp stays set once isBackedUp has been. Peers can disagree on which lane is beyond the tip quota, so acks do not clear it.
@@ -142,9 +142,9 @@ func (s *Service) canRebatch(batch protocol.BatchHeader) bool {
 }
 
 // replaceExcessLane can act after the first batches, because peers return the earlier lanes while the entry is ready.
-func (b *batcher) replaceExcessLane(label uint64) {
-	if replacement := b.findReplacementLane(label, b.openLane(label)); replacement != nil {
-		b.lanes.Store(label, &ownLane{Lane: replacement, id: replacement.GetID()})
+func (s *Service) replaceExcessLane(label uint64) {
+	if replacement := s.findReplacementLane(label, s.openLane(label)); replacement != nil {
+		s.lanes.Store(label, &ownLane{Lane: replacement, id: replacement.GetID()})
 	}
 }
 
@@ -179,38 +179,43 @@ func (s *Service) hasCover(window *intake.Window, label uint64) bool {
 // max_round_size of the IDs that it knows, so the label exceeds that by what the others
 // have in transit. The limit makes that half of max_round_size, which leaves the other
 // half for an entry that lags the quorum. Likewise the entries share what is left of the mixing capacity.
-func (b *batcher) getTransitCapacity(current conditions, label uint64) int {
-	if _, batchCount := b.index.countOwn(label); batchCount >= current.window.GetPacedBatchCount(label, current.now) {
+func (s *Service) getTransitCapacity(current conditions, label uint64) int {
+	if _, batchCount := s.index.countOwn(label); batchCount >= current.window.GetPacedBatchCount(label, current.now) {
 		return 0
 	}
-	entryCount := b.config.Network.OperatorCount()
-	mixingCapacity, _ := b.getMixingCapacity(current, label)
-	limit := max(1, current.window.Configuration.Settings(label).MaxRoundSize/(2*entryCount))
-	limit = min(limit, max(mixingCapacity/entryCount, maxBatchSize))
-	return max(0, limit-b.openLane(label).countInTransit(time.Now()))
+	entryCount := s.config.Network.OperatorCount()
+	mixingCapacity, _ := s.getMixingCapacity(current, label)
+	limit := min(getMaxTransitCount(current.window, label), max(mixingCapacity/entryCount, maxBatchSize))
+	return max(0, limit-s.openLane(label).countInTransit(time.Now()))
 }
 
-func (b *batcher) openLane(label uint64) *ownLane {
-	if b.findLane(label) == nil {
-		lane := intake.ResumeLane(b.config.Store, label, b.config.Self, b.laneID)
-		b.lanes.Store(label, &ownLane{Lane: lane, id: lane.GetID(), isNew: lane.GetID() == b.laneID})
+func getMaxTransitCount(window *intake.Window, label uint64) int {
+	return max(1, window.Configuration.Settings(label).MaxRoundSize/(2*window.Configuration.Network().OperatorCount()))
+}
+
+func (s *Service) openLane(label uint64) *ownLane {
+	if s.findLane(label) == nil {
+		lane := intake.ResumeLane(s.config.Store, label, s.config.Self, s.laneID)
+		s.lanes.Store(label, &ownLane{Lane: lane, id: lane.GetID(), isNew: lane.GetID() == s.laneID})
 	}
-	return b.findLane(label)
+	return s.findLane(label)
 }
 
-func (b *batcher) deleteLanesBelow(firstLabel uint64) {
-	for label := range b.lanes.Range {
+func (s *Service) deleteLanesBelow(firstLabel uint64) {
+	for label := range s.lanes.Range {
 		if label.(uint64) < firstLabel {
-			b.lanes.Delete(label)
+			s.lanes.Delete(label)
 		}
 	}
 }
 
-// trackAcks adds batch, which is indexed, to the backlog of its lane.
-func (b *batcher) trackAcks(current conditions, batch *indexedBatch, tree *roundrecord.Tree) {
+// trackAcks indexes the new batch, and adds it to the backlog of its lane. tree may be nil.
+func (s *Service) trackAcks(current conditions, batch *indexedBatch, tree *roundrecord.Tree) {
 	now, transitTimeout := time.Now(), intake.AckTimeout
+	batch.ackRequestTime.Store(&now)
+	s.index.addBatch(batch)
 	if coverCount, minCount := current.window.GetCover(batch.tip.Label); coverCount+batch.header.Count < minCount {
 		transitTimeout = deliveryTime
 	}
-	b.openLane(batch.tip.Label).addBatch(sentBatch{batch, tree, now, now.Add(transitTimeout)})
+	s.openLane(batch.tip.Label).addBatch(sentBatch{batch, tree, now, now.Add(transitTimeout)})
 }

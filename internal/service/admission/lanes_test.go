@@ -186,7 +186,7 @@ func TestEntryThatLacksCPUTimeDoesNotExtendAReply(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			start, batch := time.Now(), newIndexedBatch(protocol.BatchHeader{}, nil, nil)
 			batch.deliveryTime.Store(&start)
-			if new(Service).waitForDeferredAcks([]*candidate{{entry: entry{batch: batch}}}, start.Add(-lag), maxReplyExtension); time.Since(start) != expected {
+			if (&Service{verifier: new(verifier)}).waitForDeferredAcks([]*candidate{{entry: entry{batch: batch}}}, start.Add(-lag), maxReplyExtension); time.Since(start) != expected {
 				t.Errorf("lag %v: waited for %v, expected %v", lag, time.Since(start), expected)
 			}
 		})

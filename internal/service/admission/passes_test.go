@@ -44,7 +44,7 @@ func TestLaggingOperatorGivesItsClientsOnePeersShare(t *testing.T) {
 }
 
 func TestOverdueRequestIsRefusedOnlyFromALongQueue(t *testing.T) {
-	s := &Service{requests: newFairQueue[requestClass, *request]()}
+	s := &verifier{requests: newFairQueue[requestClass, *request]()}
 	overdue := &request{candidates: []*candidate{{}}, startTime: time.Now().Add(-2 * maxQueueDelay), isDone: make(chan struct{})}
 	recent := &request{startTime: time.Now().Add(time.Hour)}
 	s.requests.pushItem(requestClass{clientKey: "first"}, overdue, shortQueueSize-1, maxQueuedCount) // This exceeds its share.
@@ -63,7 +63,7 @@ func TestOverdueRequestIsRefusedOnlyFromALongQueue(t *testing.T) {
 func TestOverdueRequestWithinItsShareSurvivesAFlood(t *testing.T) {
 	// Beside the flood, each client has one overdue submission.
 	for clientCount, expectedCount := range map[int]int{1: 1, shortQueueSize - 1: shortQueueSize - 1, shortQueueSize: 0} {
-		s := &Service{requests: newFairQueue[requestClass, *request]()}
+		s := &verifier{requests: newFairQueue[requestClass, *request]()}
 		pushOverdue := func(clientKey string, size int) *candidate {
 			overdue := &request{candidates: []*candidate{{}}, startTime: time.Now().Add(-2 * maxQueueDelay), isDone: make(chan struct{})}
 			s.requests.pushItem(requestClass{clientKey: clientKey}, overdue, size, maxQueuedCount)

@@ -2,10 +2,8 @@ package admission
 
 import (
 	"errors"
-	"math"
-	"slices"
-	"time"
 
+	"petrel.example/petrel/internal/crypto/contenthash"
 	"petrel.example/petrel/internal/machine"
 	"petrel.example/petrel/internal/machine/intake"
 	"petrel.example/petrel/internal/roundrecord"
@@ -13,10 +11,6 @@ import (
 )
 
 const (
-	// maxUnverifiedPerPeer is the number of submissions after which ReceiveFrame blocks.
-	maxUnverifiedPerPeer = 2 * protocol.MaxBatchSize
-	maxFrameSize         = protocol.MaxBatchSize*protocol.SubmissionSize + 1024
-
 	// maxUnsyncedSize keeps a link that is faster than the disk from filling the memory with batches.
 	maxUnsyncedSize = 32 << 20
 
@@ -36,14 +30,6 @@ func GetBatchHash(encoded []byte) protocol.Hash {
 	var frame struct{ Batch roundrecord.SignedBatchHeader }
 	machine.Decode(encoded, &frame) // This package encoded it.
 	return frame.Batch.Header.Hash()
-}
-
-// receivedBatch is a batch whose signature and content hash have been checked.
-type receivedBatch struct {
-	verified intake.BatchVerified
-	body     []byte
-	// candidates is empty if the body contradicts the header.
-	candidates []*candidate
 }
 
 func (s *Service) runSender(queue <-chan intake.SendBatches) {
@@ -79,7 +65,7 @@ func (s *Service) sendBatches(job intake.SendBatches) error {
 		}
 		tip := roundrecord.Tip{Label: job.Label, Hash: hash}
 		header, headerErr := intake.ReadHeader(s.config.Store, tip)
-		body, bodyErr := intake.ReadBody(s.config.Store, tip)
+		body, bodyErr := s.config.Bodies.ReadBody(s.ctx, tip)
 		if err := errors.Join(headerErr, bodyErr); err != nil {
 			return err
 		}
@@ -92,82 +78,53 @@ func (s *Service) sendBatches(job intake.SendBatches) error {
 // peer sender. It blocks while too many of that peer's submissions await
 // verification. The frames of one sender reach the machine in call order.
 func (s *Service) ReceiveFrame(sender int, encoded []byte) {
-	var frame batchFrame
-	if len(encoded) > maxFrameSize || machine.Decode(encoded, &frame) != nil {
+	s.receiveFrame(sender, encoded, false)
+}
+
+// ReceiveUnorderedFrame is ReceiveFrame for a frame of package batchlink.
+func (s *Service) ReceiveUnorderedFrame(sender int, encoded []byte) (isTaken bool) {
+	s.receiveFrame(sender, encoded, true)
+	return true
+}
+
+func (s *Service) receiveFrame(sender int, encoded []byte, isUnordered bool) {
+	frame, isStorable := s.decodeFrame(encoded)
+	if !isStorable {
 		return
 	}
-	header := frame.Batch.Header
-	window := s.window.Load()
-	if window == nil || !window.CanStore(header.Label) {
-		return
-	}
-	if s.index.hasBatch(roundrecord.NewTip(header)) {
-		if s.duplicateBytes.Add(int64(len(encoded))) >= duplicateReportSize {
-			s.duplicateBytes.Store(0)
-			s.config.Deliver(intake.DuplicatesReceived{})
+	switch tip := roundrecord.NewTip(frame.Batch.Header); {
+	case !s.index.hasBatch(tip):
+		if received, isAuthentic := s.parseFrame(sender, frame); isAuthentic {
+			received.verified.BodyRecord, received.verified.IsUnordered = machine.Encode(frame.Body), isUnordered
+			s.queueBatch(received)
 		}
-		return
-	}
-	if frame.Batch.Verify(s.config.Network) != nil {
-		return
-	}
-	submissions, ids, err := roundrecord.ParseBatchBody(header, s.config.Network.ID, frame.Body)
-	if errors.Is(err, roundrecord.ErrWrongBody) {
-		return
-	}
-	received := receivedBatch{verified: intake.BatchVerified{Sender: sender, Batch: frame.Batch, IDs: roundrecord.EncodeIDs(ids), BodyRecord: machine.Encode(frame.Body)}, body: frame.Body}
-	received.verified.Digests = make([]protocol.Hash, len(ids))
-	for i, submission := range submissions {
-		received.candidates = append(received.candidates, newCandidate(submission, ids[i]))
-		received.verified.Digests[i] = received.candidates[i].digest
-	}
-	if s.receiveBudgets[sender].Acquire(s.ctx, int64(header.Count)) == nil {
-		s.received.pushItem(sender, received, header.Count, math.MaxInt)
+	case s.config.Bodies.IsMissing(tip):
+		if contenthash.Sum(frame.Body) == frame.Batch.Header.Body {
+			s.config.Deliver(intake.BodyRestored{Tip: tip, BodyRecord: machine.Encode(frame.Body)})
+		}
+	case s.duplicateBytes.Add(int64(len(encoded))) >= duplicateReportSize:
+		s.duplicateBytes.Store(0)
+		s.config.Deliver(intake.DuplicatesReceived{})
 	}
 }
 
-// runReceiver verifies the batches of all peers together, which makes small
-// batches almost as cheap as large ones.
 func (s *Service) runReceiver() {
-	lastAccusedLabels, unsyncedSize := map[int]uint64{}, 0
-	for {
-		batches := s.received.waitForItems(s.ctx, passSize)
-		if batches == nil {
-			return
-		}
-		nextPassTime := time.Now().Add(s.passes.getReceiveInterval())
-		var candidates []*candidate
+	unsyncedSize := 0
+	deliverBatches := func(batches []receivedBatch) {
 		for _, received := range batches {
-			candidates = append(candidates, received.candidates...)
-		}
-		s.verifyCandidates(s.window.Load().Configuration, candidates)
-		validCount, waitingPeerCount := 0, 0
-		for _, received := range batches {
-			verified := received.verified
-			header := verified.Batch.Header
-			if received.isValid() {
-				s.config.Deliver(verified)
-				unsyncedSize += len(received.body)
-				validCount += header.Count
-			} else if header.Label > lastAccusedLabels[header.Source] && roundrecord.IsBatchProvablyInvalid(header, s.config.Network, received.body) {
-				lastAccusedLabels[header.Source] = header.Label
-				s.config.ReportEvidence(roundrecord.NewInvalidBatchEvidence(verified.Batch), received.body)
+			received.verified.Digests = make([]protocol.Hash, len(received.candidates))
+			for i, c := range received.candidates {
+				received.verified.Digests[i] = c.digest
 			}
-			s.receiveBudgets[verified.Sender].Release(int64(header.Count))
+			s.config.Deliver(received.verified)
+			unsyncedSize += len(received.body)
 		}
-		// Invalid batches do not count, so that a flood of them does not slow this operator's clients.
-		if validCount >= passSize {
-			waitingPeerCount = s.received.countKeys()
-		}
-		s.passes.endReceivePass(waitingPeerCount)
 		if unsyncedSize >= maxUnsyncedSize {
 			s.config.WaitForSync()
 			unsyncedSize = 0
 		}
-		time.Sleep(time.Until(nextPassTime))
 	}
-}
-
-func (r receivedBatch) isValid() bool {
-	return len(r.candidates) > 0 && !slices.ContainsFunc(r.candidates, func(c *candidate) bool { return c.problem != nil })
+	s.runReceivePasses(deliverBatches, func(invalid receivedBatch) {
+		s.config.ReportEvidence(roundrecord.NewInvalidBatchEvidence(invalid.verified.Batch), invalid.body)
+	})
 }

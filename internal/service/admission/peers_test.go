@@ -57,7 +57,7 @@ func TestQueuedReplyIsNotReadAgain(t *testing.T) {
 		job.Hashes = append(job.Hashes, holder.Submit(t.Context(), encodeAll(submissions[index:][:1]))[0].Receipt.Batch.Hash())
 	}
 	var sent []protocol.Hash
-	service := &Service{config: holder.config}
+	service := &Service{verifier: holder.verifier, config: holder.config}
 	service.config.WouldDropReply = func(_ int, hash protocol.Hash) bool { return slices.Contains(sent, hash) }
 	service.config.SendFrame = func(_ int, frame []byte, _ bool) { sent = append(sent, GetBatchHash(frame)) }
 	for range 2 {

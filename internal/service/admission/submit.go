@@ -10,7 +10,6 @@ import (
 	"petrel.example/petrel/client/wire"
 	"petrel.example/petrel/internal/machine/intake"
 	"petrel.example/petrel/internal/roundrecord"
-	"petrel.example/petrel/protocol"
 )
 
 const (
@@ -23,8 +22,6 @@ const (
 	deferredAckTimeout = intake.MaxReplicationTimeout + 100*time.Millisecond
 	// congestedReplyTimeout applies on a congested link, where the handshake and the reply may need several retransmissions.
 	congestedReplyTimeout = 2 * rebatchDelay
-	// maxQueuedCount is the number of unverified submissions that all clients share.
-	maxQueuedCount = 1 << 15
 	// rebatchDelay is how long a copy waits for the acks of another source's batch.
 	// That source may have crashed while sending it, or exceeded its quota, so this
 	// operator then puts the submission into its own lane.
@@ -35,27 +32,6 @@ const (
 
 // errReplyTimeout tells replyTimeout from an earlier deadline of the caller, who decides on its extension.
 var errReplyTimeout = errors.New("the reply timeout has passed")
-
-// requestClass is the unit of fair queuing. Single submissions have their own
-// class, so that batch requests through a shared proxy cannot delay them.
-type requestClass struct {
-	clientKey string
-	isBatch   bool
-}
-
-// request is a Submit call's work for the batcher, which gives each candidate an
-// entry or a problem and then closes isDone.
-type request struct {
-	ctx        context.Context
-	candidates []*candidate
-	// startTime is when the candidates were first queued.
-	startTime time.Time
-	// isRebatch puts copies into this operator's lane unless they are there already.
-	isRebatch bool
-	// isVerified says that an earlier request has verified the candidates.
-	isVerified bool
-	isDone     chan struct{}
-}
 
 // Submit returns a receipt or a refusal for each encoded submission, in order.
 // It keeps no reference to submissions. When ctx is done, it refuses the rest with
@@ -70,13 +46,10 @@ func (s *Service) Submit(ctx context.Context, submissions [][]byte) []wire.Submi
 	candidates := make([]*candidate, len(submissions))
 	var unverified []*candidate
 	for i, encoded := range submissions {
-		submission, err := protocol.ParseSubmission(encoded)
-		if err != nil {
-			candidates[i] = &candidate{problem: wire.NewProblem(wire.CodeInvalidSubmission, "%v", err)}
+		c := s.parseCandidate(encoded)
+		if candidates[i] = c; c.problem != nil {
 			continue
 		}
-		c := newCandidate(submission, submission.ID(s.config.Network.ID))
-		candidates[i] = c
 		// Copies and known invalid bytes use no queue space. The batcher repeats a failed search.
 		found, hasSearched := s.index.tryFindEntry(c.id)
 		if c.problem = current.checkLabel(c.id.Label); c.problem != nil || s.applyCachedVerdict(c, found) {
@@ -110,29 +83,6 @@ func (s *Service) batchCandidates(ctx context.Context, candidates []*candidate, 
 		s.runRequest(&request{ctx: ctx, startTime: startTime, isRebatch: isRebatch, isVerified: isVerified, isDone: make(chan struct{})}, candidates)
 		// The batcher's interval separates the attempts.
 		candidates = slices.DeleteFunc(candidates, func(c *candidate) bool { return c.problem != problemPaced })
-	}
-}
-
-// runRequest passes candidates to the batcher once, in queued.
-func (s *Service) runRequest(queued *request, candidates []*candidate) {
-	// The batcher works on copies, because it can outlive this call.
-	for _, c := range candidates {
-		queued.candidates = append(queued.candidates, &candidate{submission: new(*c.submission), id: c.id, digest: c.digest})
-	}
-	class := requestClass{s.config.GetClientKey(queued.ctx), len(candidates) > 1}
-	if !s.requests.pushItem(class, queued, len(candidates), maxQueuedCount) {
-		refuseAll(candidates, problemQueueFull)
-		return
-	}
-	select {
-	case <-queued.isDone:
-		for i, c := range queued.candidates {
-			candidates[i].entry, candidates[i].problem = c.entry, c.problem
-		}
-	case <-queued.ctx.Done():
-		refuseAll(candidates, problemTimeout)
-	case <-s.getStopSignal():
-		refuseAll(candidates, problemStopping)
 	}
 }
 
@@ -213,7 +163,7 @@ func (s *Service) retryOverdue(ctx context.Context, waiting []*candidate, waitTi
 			continue
 		}
 		count, minCount := current.window.GetCover(c.id.Label)
-		if max(count, s.CountSubmissions(current.window.GetTarget(c.id.Label))) >= minCount && s.canRebatch(c.entry.batch.header) {
+		if max(count, s.CountSubmissions(current.window.GetTarget(c.id.Label))) >= minCount && c.submission != nil && s.canRebatch(c.entry.batch.header) {
 			// The batches of a source beyond its quota are cover only once they are rebatched.
 			copies = append(copies, c)
 		}

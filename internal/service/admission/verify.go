@@ -22,6 +22,8 @@ type candidate struct {
 	// entry is set once these bytes are verified and a batch has their ID.
 	entry   entry
 	problem *wire.Problem
+	// parcel replaces entry.batch on a worker.
+	parcel *parcel
 }
 
 func newCandidate(submission *protocol.Submission, id protocol.SubmissionID) *candidate {
@@ -54,27 +56,27 @@ func (c *refusalCache) addProblem(digest protocol.Hash, problem *wire.Problem) {
 
 // applyCachedVerdict sets the entry or the problem of c if its exact bytes have
 // been verified before, and reports whether they have. found is the entry of its ID.
-func (s *Service) applyCachedVerdict(c *candidate, found entry) bool {
+func (v *verifier) applyCachedVerdict(c *candidate, found entry) bool {
 	if found.hasDigest(c.digest) {
 		c.entry = found
 		return true
 	}
-	c.problem = s.refusals.findProblem(c.digest)
+	c.problem = v.refusals.findProblem(c.digest)
 	return c.problem != nil
 }
 
 // verifyCandidates sets the problem of each invalid candidate, using all cores.
 // configuration must be final for the candidates' labels, so that no verdict changes.
-func (s *Service) verifyCandidates(configuration *protocol.Configuration, candidates []*candidate) {
+func (v *verifier) verifyCandidates(configuration *protocol.Configuration, candidates []*candidate) {
 	var submissions []*protocol.Submission
 	indexByDigest := make(map[protocol.Hash]int, len(candidates))
 	for _, c := range candidates {
-		if _, isListed := indexByDigest[c.digest]; !isListed && !s.applyCachedVerdict(c, s.index.findEntry(c.id)) {
+		if _, isListed := indexByDigest[c.digest]; !isListed && !v.applyCachedVerdict(c, v.findEntry(c.id)) {
 			indexByDigest[c.digest] = len(submissions)
 			submissions = append(submissions, c.submission)
 		}
 	}
-	s.passes.verifiedCount.Add(int64(len(submissions)))
+	v.passes.verifiedCount.Add(int64(len(submissions)))
 	verdicts := configuration.VerifySubmissions(submissions)
 	for _, c := range candidates {
 		index, isListed := indexByDigest[c.digest]
@@ -86,6 +88,6 @@ func (s *Service) verifyCandidates(configuration *protocol.Configuration, candid
 			code = wire.CodeUnauthorized
 		}
 		c.problem = wire.NewProblem(code, "%v", verdicts[index])
-		s.refusals.addProblem(c.digest, c.problem)
+		v.refusals.addProblem(c.digest, c.problem)
 	}
 }

@@ -11,6 +11,7 @@ import (
 	"petrel.example/petrel/internal/machine/intake"
 	"petrel.example/petrel/internal/platform/parallel"
 	"petrel.example/petrel/internal/roundrecord"
+	"petrel.example/petrel/internal/service/batchstore"
 	"petrel.example/petrel/protocol"
 )
 
@@ -22,13 +23,14 @@ const maxLookupCount = 256
 // process ran, because a lookup in the store costs more than all other work on a small batch.
 type batchSource struct {
 	records intake.Records
+	bodies  *batchstore.Locator
 
 	mutex sync.RWMutex
 	ids   map[roundrecord.Tip][]byte
 }
 
-func newBatchSource(records intake.Records) *batchSource {
-	return &batchSource{records: records, ids: map[roundrecord.Tip][]byte{}}
+func newBatchSource(records intake.Records, bodies *batchstore.Locator) *batchSource {
+	return &batchSource{records: records, bodies: bodies, ids: map[roundrecord.Tip][]byte{}}
 }
 
 func (s *batchSource) addIDs(tip roundrecord.Tip, ids []byte) {
@@ -52,6 +54,12 @@ func (s *batchSource) listCachedTips(firstLabel uint64) []roundrecord.Tip {
 	return slices.DeleteFunc(tips, func(tip roundrecord.Tip) bool { return tip.Label < firstLabel })
 }
 
+func (s *batchSource) hasIDs(tip roundrecord.Tip) bool {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	return s.ids[tip] != nil
+}
+
 // getIDs returns the encoded IDs of the batch tip, which the caller must not modify.
 func (s *batchSource) getIDs(tip roundrecord.Tip) ([]byte, error) {
 	s.mutex.RLock()
@@ -66,15 +74,12 @@ func (s *batchSource) getIDs(tip roundrecord.Tip) ([]byte, error) {
 // scanFunc is intake.ScanIDs or intake.ScanBodies.
 type scanFunc func(records intake.Records, label uint64, shard int, visit func(roundrecord.Tip, []byte) error) error
 
-// scanUncached scans each label of which cache lacks more than maxLookupCount of tips, and calls
+// scanUncached scans each label of which isCached excludes more than maxLookupCount of tips, and calls
 // visit concurrently with the index and the content of those. It returns the indexes of the other tips.
-func (s *batchSource) scanUncached(ctx context.Context, tips []roundrecord.Tip, cache map[roundrecord.Tip][]byte, scan scanFunc, visit func(int, []byte) error) (remaining []int, err error) {
+func (s *batchSource) scanUncached(ctx context.Context, tips []roundrecord.Tip, isCached func(roundrecord.Tip) bool, scan scanFunc, visit func(int, []byte) error) (remaining []int, err error) {
 	uncachedByLabel := map[uint64][]int{}
 	for index, tip := range tips {
-		s.mutex.RLock()
-		isCached := cache[tip] != nil
-		s.mutex.RUnlock()
-		if isCached {
+		if isCached(tip) {
 			remaining = append(remaining, index)
 		} else {
 			uncachedByLabel[tip.Label] = append(uncachedByLabel[tip.Label], index)
@@ -109,12 +114,12 @@ func (s *batchSource) scanUncached(ctx context.Context, tips []roundrecord.Tip, 
 
 // visitBodies calls visit concurrently with the index and the body of each of tips. A body is valid only during the call.
 func (s *batchSource) visitBodies(ctx context.Context, tips []roundrecord.Tip, visit func(index int, body []byte) error) error {
-	remaining, err := s.scanUncached(ctx, tips, nil, intake.ScanBodies, visit)
+	remaining, err := s.scanUncached(ctx, tips, s.bodies.IsOnWorkers, intake.ScanBodies, visit)
 	if err != nil {
 		return err
 	}
 	return parallel.For(ctx, len(remaining), func(_, position int) error {
-		body, err := intake.ReadBody(s.records, tips[remaining[position]])
+		body, err := s.bodies.ReadBody(ctx, tips[remaining[position]])
 		if err != nil {
 			return err
 		}

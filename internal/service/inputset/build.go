@@ -106,7 +106,7 @@ func (s *Service) readCandidates(batches []protocol.BatchHeader, tips []roundrec
 		return nil, err
 	}
 	batchIDs := make(idTable, len(tips))
-	remaining, err := s.source.scanUncached(s.ctx, tips, s.source.ids, intake.ScanIDs, func(index int, ids []byte) error {
+	remaining, err := s.source.scanUncached(s.ctx, tips, s.source.hasIDs, intake.ScanIDs, func(index int, ids []byte) error {
 		if !isPublished[tips[index]] {
 			batchIDs[index] = slices.Clone(filter.selectNewIDs(tips[index], ids))
 		}

@@ -97,7 +97,7 @@ func (s *inputSet) writeBatches(ctx context.Context, file io.Writer) error {
 		_, err = output.Write(roundrecord.AppendBatchRecord(output.AvailableBuffer(), s.batches[index], ids))
 		return err
 	}
-	remaining, err := s.source.scanUncached(ctx, s.tips, s.source.ids, intake.ScanIDs, writeRecord)
+	remaining, err := s.source.scanUncached(ctx, s.tips, s.source.hasIDs, intake.ScanIDs, writeRecord)
 	if err != nil {
 		return err
 	}

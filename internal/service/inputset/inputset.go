@@ -20,6 +20,7 @@ import (
 	"petrel.example/petrel/internal/machine/intake"
 	"petrel.example/petrel/internal/platform/retry"
 	"petrel.example/petrel/internal/roundrecord"
+	"petrel.example/petrel/internal/service/batchstore"
 	"petrel.example/petrel/internal/service/inputrows"
 	"petrel.example/petrel/protocol"
 )
@@ -43,6 +44,7 @@ var (
 // Config connects a Service to its operator. Every field but CreateFile is required.
 type Config struct {
 	Records intake.Records
+	Bodies  *batchstore.Locator
 	// ReadInputIDs returns the input set of a published round.
 	ReadInputIDs func(round uint64) ([]protocol.SubmissionID, error)
 	// Deliver receives the result of each job, from any goroutine.
@@ -78,7 +80,7 @@ func New(config Config) *Service {
 		config.CreateFile = func(path string, _ int64) (*os.File, error) { return os.Create(path) }
 	}
 	ctx, cancel := context.WithCancel(context.Background())
-	s := &Service{config: config, source: newBatchSource(config.Records), buffers: newPreallocation(), ctx: ctx, cancel: cancel}
+	s := &Service{config: config, source: newBatchSource(config.Records, config.Bodies), buffers: newPreallocation(), ctx: ctx, cancel: cancel}
 	s.workers.Go(func() { s.buffers.growBuffers(ctx) })
 	return s
 }
@@ -96,7 +98,7 @@ func (s *Service) Start(job machine.Job) {
 	case intake.IndexBatch:
 		s.source.addIDs(roundrecord.NewTip(job.Header), job.IDs)
 		s.maxRoundSize.Store(int64(job.MaxRoundSize))
-		if distributor := s.distributor.Load(); distributor != nil {
+		if distributor := s.distributor.Load(); distributor != nil && len(job.Body) > 0 { // A worker distributes its own.
 			distributor.AddBatch(inputrows.Batch{
 				Label: job.Header.Label, BodyHash: job.Header.Body, IDs: job.IDs, Body: job.Body, MaxRoundSize: job.MaxRoundSize,
 			})

@@ -23,6 +23,7 @@ import (
 	"petrel.example/petrel/internal/machine/intake"
 	"petrel.example/petrel/internal/pool"
 	"petrel.example/petrel/internal/roundrecord"
+	"petrel.example/petrel/internal/service/batchstore"
 	"petrel.example/petrel/internal/service/inputrows"
 	"petrel.example/petrel/internal/store"
 	"petrel.example/petrel/internal/testing/testnet"
@@ -87,7 +88,7 @@ func (f *fixture) storeBatches(batches ...testnet.Batch) (tips []roundrecord.Tip
 
 func (f *fixture) startService(readInputIDs func(uint64) ([]protocol.SubmissionID, error)) *Service {
 	service := New(Config{
-		Records: f.records, ReadInputIDs: readInputIDs, ExportSubmissions: f.exportSubmissions,
+		Records: f.records, Bodies: cryptotest.Must(batchstore.NewLocator(f.records)), ReadInputIDs: readInputIDs, ExportSubmissions: f.exportSubmissions,
 		Deliver: func(result machine.Result) { f.results <- result },
 	})
 	f.t.Cleanup(service.Close)

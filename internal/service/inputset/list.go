@@ -3,6 +3,7 @@ package inputset
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync"
 
 	"petrel.example/petrel/internal/machine/intake"
@@ -36,10 +37,10 @@ func (s *Service) SetLayout(layout *pool.Layout) {
 	})
 }
 
-// refillWorkers is optional work, which the round would otherwise do after its cutoff.
+// refillWorkers is optional work, which the round would otherwise do after its cutoff. The holders of the other batches do the same.
 func (s *Service) refillWorkers(ctx context.Context, distributor *inputrows.Distributor, tips []roundrecord.Tip) {
 	queuedSize := 0
-	for _, tip := range tips {
+	for _, tip := range slices.DeleteFunc(tips, s.config.Bodies.IsOnWorkers) {
 		header, headerErr := intake.ReadHeader(s.config.Records, tip)
 		ids, idsErr := s.source.getIDs(tip)
 		body, bodyErr := intake.ReadBody(s.config.Records, tip)

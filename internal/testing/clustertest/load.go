@@ -68,7 +68,9 @@ func (c *Cluster) StartIssuerLoad(workload loadgen.Workload, issuerKey ed25519.P
 
 func (l *Load) startGenerator(workload loadgen.Workload) {
 	history := new(bytes.Buffer)
+	entries, _ := l.cluster.ListEntries() // A test may have deleted a worker's directory.
 	config := loadgen.Config{
+		Entries: entries,
 		Network: l.cluster.Network, IssuerKey: l.issuerKey, Workload: workload,
 		FirstRound: l.nextRound, RoundCount: 1, Seed: l.nextRound, Timeout: 2 * Timeout, History: history,
 	}

@@ -14,6 +14,7 @@ import (
 	"petrel.example/petrel/internal/pool"
 	"petrel.example/petrel/internal/roundrecord"
 	"petrel.example/petrel/internal/service/admission"
+	"petrel.example/petrel/internal/service/batchstore"
 	"petrel.example/petrel/internal/service/inputrows"
 	"petrel.example/petrel/internal/service/inputset"
 	"petrel.example/petrel/internal/store"
@@ -56,8 +57,9 @@ func startOperator(t testing.TB, maxRoundSize int) *operator {
 	}
 	o := &operator{TB: t, network: network, intake: intake.New(env), steps: make(chan func(), 256), built: make(chan machine.Result, 1)}
 	o.store = cryptotest.Must(store.Open(t.TempDir(), store.Options{}))
+	bodies := cryptotest.Must(batchstore.NewLocator(o.store))
 	o.inputSets = inputset.New(inputset.Config{
-		Records: o.store, Deliver: func(result machine.Result) { o.built <- result },
+		Records: o.store, Bodies: bodies, Deliver: func(result machine.Result) { o.built <- result },
 		ExportSubmissions: func(ctx context.Context, list inputrows.ListID, _ int, _ string) (protocol.ManifestEntry, error) {
 			return protocol.ManifestEntry{}, cryptotest.Must(o.rows.FindList(list)).WriteSubmissions(ctx, io.Discard)
 		},
@@ -67,7 +69,7 @@ func startOperator(t testing.TB, maxRoundSize int) *operator {
 	t.Cleanup(o.rows.Close)
 	o.inputSets.SetLayout(coordinator)
 	o.admission = cryptotest.Must(admission.New(admission.Config{
-		Self: self, Network: network.Network, Signer: env.Keys, Store: unlimitedStore{o.store}, Logger: slog.Default(),
+		Self: self, Network: network.Network, Signer: env.Keys, Store: unlimitedStore{o.store}, Bodies: bodies, Logger: slog.Default(),
 		WaitForSync: func() {
 			synced := make(chan struct{})
 			o.steps <- func() { env.Start(synced) }

@@ -15,6 +15,7 @@ import (
 
 	"petrel.example/petrel/client"
 	"petrel.example/petrel/internal/crypto/group"
+	"petrel.example/petrel/internal/tool/loadgen"
 	"petrel.example/petrel/internal/tool/localcluster"
 	"petrel.example/petrel/protocol"
 	"petrel.example/petrel/verify"
@@ -112,7 +113,11 @@ func (d *demo) runCluster(ctx context.Context, options Options, roundDuration ti
 
 	// The round duration already reflects the size of the job and the speed of the machine.
 	timeout := 3*time.Minute + 20*roundDuration
-	d.client = client.New(d.cluster.Network, client.Options{RetryTimeout: timeout})
+	entries, err := d.cluster.ListEntries()
+	if err != nil {
+		return err
+	}
+	d.client = client.New(d.cluster.Network, client.Options{RetryTimeout: timeout, Transport: loadgen.Entries(entries).NewTransport(d.cluster.Network)})
 	defer d.client.Close()
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()

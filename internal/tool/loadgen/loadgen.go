@@ -48,6 +48,8 @@ type Config struct {
 	// IssuerKey may be nil under open admission.
 	IssuerKey ed25519.PrivateKey
 	Workload  Workload
+	// Entries, if set, receive the submissions for their operators.
+	Entries Entries
 	// FirstRound is the first label. With 0, it is the first round whose load starts
 	// late enough to be encrypted in advance.
 	FirstRound uint64
@@ -110,7 +112,8 @@ func Run(ctx context.Context, config Config) (*History, error) {
 		g.output = bufio.NewWriterSize(config.History, 1<<18)
 	}
 	for _, operator := range config.Network.Operators {
-		g.clients = append(g.clients, client.New(config.Network, client.Options{PreferredEntries: []int{operator.Index}}))
+		options := client.Options{PreferredEntries: []int{operator.Index}, Transport: config.Entries.NewTransport(config.Network)}
+		g.clients = append(g.clients, client.New(config.Network, options))
 	}
 	err := g.runRounds(ctx)
 	for _, opened := range g.clients {

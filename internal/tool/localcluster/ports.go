@@ -21,8 +21,8 @@ const (
 	adminPortOffset = 2 * MaxOperatorCount
 
 	// A pool's ports follow those PortCount: the coordinator's pool_listen, and then
-	// each worker's peer_listen, lan_listen and admin_listen.
-	workerPortCount = 3
+	// each worker's peer_listen, lan_listen, admin_listen and api_listen.
+	workerPortCount = 4
 
 	// ReservePorts stays below the ephemeral ports, which start at 16384 in some
 	// sandboxes, so that no outgoing connection takes an idle operator's port. It stays above 10080, which fetch refuses.

@@ -2,9 +2,11 @@ package localcluster
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"net"
+	"os"
 	"os/exec"
 	"path/filepath"
 	"slices"
@@ -93,6 +95,7 @@ func (c *Cluster) createWorkers(operator protocol.Operator, hosts []string, pool
 		config.PeerAddress = joinHostPort(host, ports[0])
 		config.LANListen = operatordir.DeriveListenAddress(joinHostPort(host, ports[1]))
 		config.AdminListen = formatAddress(ports[2])
+		config.APIListen, config.CoordinatorAPI = operatordir.DeriveListenAddress(joinHostPort(host, ports[3])), operator.APIURL
 		if err := config.Complete(); err != nil {
 			return err
 		}
@@ -119,7 +122,31 @@ func (c *Cluster) completeWorkers() error {
 			return err
 		}
 	}
-	return nil
+	entries, err := c.ListEntries()
+	if err != nil || len(entries) == 0 {
+		return err
+	}
+	text, _ := json.Marshal(entries) // A map of strings has an encoding.
+	return os.WriteFile(filepath.Join(c.Directory, EntriesName), text, 0o644)
+}
+
+// EntriesName is the file of a cluster with pools that has the result of ListEntries, for "petrel loadgen --entries".
+const EntriesName = "entries.json"
+
+// ListEntries returns the HOST:PORT of the API of each worker, by operator.
+func (c *Cluster) ListEntries() (map[int][]string, error) {
+	entries := map[int][]string{}
+	for _, id := range c.workers {
+		directory, err := operatordir.OpenWorker(c.GetDirectory(id))
+		if err != nil {
+			return nil, err
+		}
+		host, _, _ := net.SplitHostPort(directory.Config.PeerAddress)
+		if _, port, err := net.SplitHostPort(directory.Config.APIListen); err == nil {
+			entries[id.Operator] = append(entries[id.Operator], net.JoinHostPort(host, port))
+		}
+	}
+	return entries, nil
 }
 
 func joinHostPort(host string, port int) string { return net.JoinHostPort(host, strconv.Itoa(port)) }

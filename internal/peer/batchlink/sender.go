@@ -1,0 +1,169 @@
+// Package batchlink carries new batches to the workers of a peer, and from the workers of this operator.
+// Between two single processes they travel on the data stream. Like that, it is best effort: a peer fetches
+// what it lacks from this operator's coordinator.
+package batchlink
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"net/http"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"petrel.example/petrel/internal/peer/bulk"
+	"petrel.example/petrel/internal/peer/link"
+	"petrel.example/petrel/internal/peer/transport"
+	"petrel.example/petrel/internal/pool"
+)
+
+const (
+	path = "/batches"
+	// connection carries nothing else.
+	connection = transport.BulkConnectionCount - 2
+
+	// While it has frames for a peer, a sender asks for its announcement once in refreshInterval.
+	// After maxRouteAge without an answer, frames go to the peer's coordinator.
+	refreshInterval = time.Second
+	maxRouteAge     = 3 * time.Second
+	requestTimeout  = 3 * time.Second
+
+	// maxInFlightSize limits the frames on their way to or from one peer. A frame counts at least as minFrameWeight.
+	maxInFlightSize = 16 << 20
+	minFrameWeight  = 64 << 10
+)
+
+// Sender chooses an endpoint for each frame. It is safe for concurrent use.
+type Sender struct {
+	client    bulk.EndpointClient
+	scheduler *link.Scheduler
+	// sendOnStream queues a frame for a peer's coordinator. It is nil on a worker, which has no streams.
+	sendOnStream func(peer int, frame []byte)
+	routes       map[int]*route
+	ctx          context.Context
+	cancel       context.CancelFunc
+}
+
+// route is the way to one peer.
+type route struct {
+	inFlight *semaphore.Weighted
+
+	mutex sync.Mutex
+	// layout has no endpoints unless all of them have accepted a request, and none has failed since.
+	layout                   pool.Announcement
+	nextIndex                int
+	confirmTime, refreshTime time.Time
+	isRefreshing             bool
+}
+
+// NewSender returns a sender to the peers of client.
+func NewSender(client bulk.EndpointClient, scheduler *link.Scheduler, sendOnStream func(peer int, frame []byte)) *Sender {
+	s := &Sender{client: client, scheduler: scheduler, sendOnStream: sendOnStream, routes: map[int]*route{}}
+	s.ctx, s.cancel = context.WithCancel(context.Background())
+	for _, peer := range client.ListPeers() {
+		s.routes[peer] = &route{inFlight: semaphore.NewWeighted(maxInFlightSize), nextIndex: rand.N(pool.MaxWorkerCount)}
+	}
+	return s
+}
+
+// Close cancels the frames in flight.
+func (s *Sender) Close() { s.cancel() }
+
+// Broadcast calls Send for every peer.
+func (s *Sender) Broadcast(frame []byte) {
+	for peer := range s.routes {
+		s.Send(peer, frame)
+	}
+}
+
+// Send passes frame to the next worker of peer, or to its coordinator. It never blocks, and frames can overtake each other.
+func (s *Sender) Send(peer int, frame []byte) {
+	r := s.routes[peer]
+	if r == nil {
+		return
+	}
+	address := s.chooseAddress(peer, r)
+	if address == "" && s.sendOnStream != nil {
+		s.sendOnStream(peer, frame)
+		return
+	}
+	weight := int64(max(len(frame), minFrameWeight))
+	if !r.inFlight.TryAcquire(weight) {
+		return
+	}
+	go func() {
+		defer r.inFlight.Release(weight)
+		if s.postFrame(peer, address, frame) == nil || address == "" {
+			return
+		}
+		r.setLayout(pool.Announcement{})
+		if s.sendOnStream != nil {
+			s.sendOnStream(peer, frame)
+		} else {
+			s.postFrame(peer, "", frame)
+		}
+	}()
+}
+
+// chooseAddress returns "" for the coordinator.
+func (s *Sender) chooseAddress(peer int, r *route) string {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if !r.isRefreshing && time.Since(r.refreshTime) >= refreshInterval {
+		r.isRefreshing = true
+		go s.refreshRoute(peer, r, r.layout)
+	}
+	if len(r.layout.Endpoints) == 0 || time.Since(r.confirmTime) > maxRouteAge {
+		return ""
+	}
+	r.nextIndex++
+	return r.layout.Endpoints[r.nextIndex%len(r.layout.Endpoints)].Address
+}
+
+func (r *route) setLayout(layout pool.Announcement) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.layout, r.confirmTime = layout, time.Now()
+}
+
+// refreshRoute uses a new layout only once it has connections to all its endpoints, so that no batch waits for a handshake.
+func (s *Sender) refreshRoute(peer int, r *route, previous pool.Announcement) {
+	ctx, cancel := context.WithTimeout(s.ctx, requestTimeout)
+	defer cancel()
+	layout, err := bulk.FetchAnnouncement(ctx, s.client, peer)
+	if err == nil && layout.ID != previous.ID {
+		r.setLayout(pool.Announcement{})
+		_, err = pool.RunTasks(ctx, len(layout.Endpoints), func(_ context.Context, index int) (pool.Empty, error) {
+			return pool.Empty{}, s.postFrame(peer, layout.Endpoints[index].Address, nil)
+		})
+		if err == nil {
+			r.setLayout(layout)
+		}
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.isRefreshing, r.refreshTime = false, time.Now(); err == nil {
+		r.confirmTime = r.refreshTime
+	}
+}
+
+func (s *Sender) postFrame(peer int, address string, frame []byte) error {
+	ctx, cancel := context.WithTimeout(s.ctx, requestTimeout)
+	defer cancel()
+	flow := link.Flow{Scheduler: s.scheduler, Peer: peer, Class: link.Batches}
+	if _, err := flow.Write(ctx, io.Discard, frame); err != nil {
+		return err
+	}
+	response, err := s.client.SendToEndpoint(ctx, http.MethodPost, peer, address, connection, path, bytes.NewReader(frame))
+	if err != nil {
+		return err
+	}
+	if response.Body.Close(); response.StatusCode != http.StatusNoContent {
+		return fmt.Errorf("endpoint %q of operator %d answered %s", address, peer, response.Status)
+	}
+	return nil
+}

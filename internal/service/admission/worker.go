@@ -1,0 +1,150 @@
+package admission
+
+import (
+	"context"
+	"log/slog"
+	"maps"
+	"sync"
+
+	"petrel.example/petrel/internal/machine/intake"
+	"petrel.example/petrel/internal/pool"
+	"petrel.example/petrel/internal/roundrecord"
+	"petrel.example/petrel/internal/service/batchstore"
+	"petrel.example/petrel/internal/service/inputrows"
+	"petrel.example/petrel/protocol"
+)
+
+// WorkerConfig connects a Worker to its process. Every field is required.
+type WorkerConfig struct {
+	Network *protocol.Network
+	Disk    *batchstore.Disk
+	// Distributor gets the rows of the batches that the worker stores.
+	Distributor *inputrows.Distributor
+	// Broadcast sends a frame to every peer, without blocking.
+	Broadcast func(frame []byte)
+	// IsLinkCongested is Health.IsLinkCongested for the worker's own link.
+	IsLinkCongested func() bool
+	GetClientKey    func(ctx context.Context) string
+	Logger          *slog.Logger
+}
+
+// Worker verifies and stores the batches and submissions that reach one worker process, in one layout.
+type Worker struct {
+	*verifier
+	config WorkerConfig
+	layout *pool.Layout
+	holder *batchstore.Holder
+	// hasWindow is done once the coordinator has sent a window.
+	hasWindow    context.Context
+	setHasWindow context.CancelFunc
+
+	usageMutex sync.Mutex
+	usage      map[labelSource]sourceUsage
+}
+
+type labelSource struct {
+	label  uint64
+	source int
+}
+
+type sourceUsage struct{ submissionCount, batchCount int }
+
+// StartWorker serves until layout ends.
+func StartWorker(layout *pool.Layout, config WorkerConfig) *Worker {
+	w := &Worker{config: config, layout: layout, usage: map[labelSource]sourceUsage{}}
+	w.verifier = newVerifier(layout.Context, config.Network, config.GetClientKey, func(protocol.SubmissionID) entry { return entry{} })
+	w.hasWindow, w.setHasWindow = context.WithCancel(w.ctx)
+	w.holder = batchstore.StartHolder(layout, config.Disk, w.refillRows)
+	windowMethod.Handle(layout.Mux, w.setWindow)
+	w.workers.Go(func() { w.runRequestPasses(w.processRequests) })
+	w.workers.Go(func() { w.runLoadMonitor(func() {}) })
+	w.workers.Go(func() {
+		w.runReceivePasses(w.storeBatches, func(invalid receivedBatch) {
+			accuseMethod.Call(w.ctx, layout.Coordinator, batchFrame{invalid.verified.Batch, invalid.body})
+		})
+	})
+	return w
+}
+
+func (w *Worker) setWindow(_ context.Context, update windowUpdate) (pool.Empty, error) {
+	configuration, err := protocol.RestoreConfiguration(w.network, update.Amendments)
+	if err != nil {
+		w.config.Logger.Error("cannot follow the coordinator's amendments", "error", err)
+		return pool.Empty{}, err
+	}
+	window := &intake.Window{Configuration: configuration, ConfiguredLabel: update.ConfiguredLabel, PublishedRound: update.PublishedRound}
+	w.window.Store(window)
+	w.setHasWindow()
+	w.usageMutex.Lock()
+	maps.DeleteFunc(w.usage, func(key labelSource, _ sourceUsage) bool { return key.label < window.GetFirstRetainedLabel() })
+	w.usageMutex.Unlock()
+	return pool.Empty{}, w.config.Disk.DeleteLabelsBelow(window.GetFirstRetainedLabel())
+}
+
+// ReceiveFrame takes a frame of package batchlink from the authenticated, untrusted peer sender. It blocks while too
+// many of that peer's submissions await verification. A frame that it does not take may be sent to the coordinator.
+func (w *Worker) ReceiveFrame(sender int, encoded []byte) (isTaken bool) {
+	if len(encoded) == 0 {
+		return w.ctx.Err() == nil
+	}
+	// Only a source pushes a batch, so no other peer can use up its quota.
+	frame, isStorable := w.decodeFrame(encoded)
+	if !isStorable || frame.Batch.Header.Source != sender {
+		return false
+	}
+	received, isAuthentic := w.parseFrame(sender, frame)
+	return isAuthentic && w.chargeQuota(frame.Batch.Header) && w.queueBatch(received)
+}
+
+// chargeQuota reports whether header fits twice this worker's share of its source's quota. An
+// honest source spreads its batches evenly. The machine applies the exact quotas after the body is stored.
+func (w *Worker) chargeQuota(header protocol.BatchHeader) bool {
+	window, key := w.window.Load(), labelSource{header.Label, header.Source}
+	fitsShare := func(count, quota int) bool { return count*len(w.layout.Workers) < 2*quota && count < quota }
+	w.usageMutex.Lock()
+	defer w.usageMutex.Unlock()
+	used := w.usage[key]
+	if !fitsShare(used.submissionCount, window.Configuration.Settings(header.Label).MaxRoundSize) ||
+		!fitsShare(used.batchCount, window.GetMaxBatchCount(header.Label)) {
+		return false
+	}
+	w.usage[key] = sourceUsage{used.submissionCount + header.Count, used.batchCount + 1}
+	return true
+}
+
+// storeBatches fails only with the layout or a disk. The coordinator then fetches the batches.
+func (w *Worker) storeBatches(batches []receivedBatch) {
+	bodies, stored := make([]batchstore.Body, len(batches)), storedBatches{}
+	for index, received := range batches {
+		bodies[index] = batchstore.Body{Key: batchstore.NewKey(received.verified.Batch.Header), Data: received.body}
+		stored.Batches = append(stored.Batches, storedBatch{Batch: received.verified.Batch, IDs: received.verified.IDs})
+		w.distributeRows(bodies[index], received.verified.IDs)
+	}
+	var err error
+	if stored.Holders, err = w.holder.StoreBodies(w.ctx, bodies); err == nil {
+		reportMethod.Call(w.ctx, w.layout.Coordinator, stored)
+	}
+}
+
+func (w *Worker) distributeRows(body batchstore.Body, encodedIDs []byte) {
+	w.config.Distributor.AddBatch(inputrows.Batch{
+		Label: body.Key.Label, BodyHash: body.Key.BodyHash, IDs: encodedIDs, Body: body.Data,
+		MaxRoundSize: w.window.Load().Configuration.Settings(body.Key.Label).MaxRoundSize,
+	})
+}
+
+// refillRows distributes bodies that this worker stored in an earlier layout.
+func (w *Worker) refillRows(ctx context.Context, bodies []batchstore.Body) error {
+	if <-w.hasWindow.Done(); w.ctx.Err() != nil {
+		return w.ctx.Err()
+	}
+	for _, body := range bodies {
+		submissions, err := roundrecord.SplitSubmissions(body.Data)
+		if err != nil {
+			return err
+		}
+		w.distributeRows(body, roundrecord.EncodeIDs(roundrecord.ComputeIDs(w.network.ID, submissions)))
+	}
+	w.config.Distributor.Flush(ctx)
+	return nil
+}
