@@ -30,6 +30,7 @@ Each file in [bugs/](bugs) records one bug: its finder, symptom, cause, fix, cos
 
 | Entry | Subject |
 |---|---|
+| [pool-intake](pool-intake.md) | Submissions, batches and the input list on a pool's workers |
 | [pool-mixer](pool-mixer.md) | Running a round on several machines |
 | [wait-budgets](wait-budgets.md) | Bounding the time that a round waits for each peer |
 | [failover](failover.md) | Leaving out a failed or slow operator sooner |

@@ -25,7 +25,7 @@ The 60 s are a third of the deadline. In 0.4.0, 2,000,000 rows took 50 s, and we
 A row of a round counts as `16 + 2n` decodings of a row, for `n` operators. A point takes 0.5 µs to decode with AVX-512, so that is 170 µs of CPU time for nine operators. Release 0.4.0 measured 134 to 162 µs
 of CPU time, and 200 core-µs of wall time. The share of each operator is an estimate from the cost of one more projection and proof.
 
-The self-test had 256 rows, which eight cores finish in a fraction of a millisecond. It now lasts 16 ms, and the fastest of the last 15 to 30 minutes counts. A slower one has shared the cores with a burst,
+The self-test had 256 rows, which eight cores finish in a fraction of a millisecond. It now lasts 16 ms on all workers, and the fastest of the last 15 to 30 minutes counts. A slower one has shared the cores with a burst,
 and a capacity that falls during a burst would refuse exactly the round that it was measured for. The price is that a pool that loses workers for good overestimates itself until then.
 
 ## Observed durations

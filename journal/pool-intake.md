@@ -1,0 +1,82 @@
+# Intake and the input list on a pool
+
+## Problem
+
+With the mixer on workers, every submission still entered, stayed on and left the coordinator. For 6,000,000 rows on four machines with 2 Gbit/s each, by calculation:
+
+| Work at the coordinator | Bytes a row | Cost |
+|---|---|---|
+| Sending the input list after the cutoff | 240, and 24 for the keys of the weights | 6.3 s of its link, during the cascade |
+| An entry's eight copies of its clients' batches | 4,400 for each of its rows | Its whole link at 56,000 a second, before receipts |
+| Bodies in its memory, and the submissions file on its disk | 550 each | 3.3 GB each |
+
+## The input list: an ID predicts its owner
+
+| Option | Link time after the cutoff |
+|---|---|
+| The coordinator sends each range its rows | 6.3 s at the coordinator |
+| Each batch's holder sends its rows to their owners | 1.4 s at each worker for the columns, and 1 s more for the rest |
+| Each submission goes to its predicted owner during intake (built) | 0.15 s at the coordinator, for 8 bytes a row |
+
+Rows are sorted by ID, and a range is the same fraction of each eighth of the list. So the top bits of an ID's hash name its owner, whatever the size of the round. `TestIDsPredictMostOwners` measures the rest, for 100,000 rows on four workers:
+
+| Late rows of the previous label | Rows that move after the cutoff |
+|---|---|
+| None | 2.8%, which falls with the square root of the size |
+| 1% | 14.5% |
+| 50% | 75%, as without a prediction |
+
+Late rows come first and shift all others by an amount that depends on the final size. Guessing that size was not built. Moved rows arrive whole before the first column is written, so the last case delays the cascade by about 2.5 s.
+
+Workers were to share the seed of the weighted sum. That is unnecessary: the hint check uses a row's weight only in the row's own range. Each worker draws its own seed, and no secret crosses the LAN. Copies of a
+submission have one ID and so one worker, which therefore still uses each weight once.
+
+The cache is keyed by body hash, and opening a list asks each worker what it lacks. A first draft numbered the batches at the coordinator and tracked each eviction there, which allowed only one sender.
+
+## Where bodies are durable
+
+| Option | LAN bytes a row at the coordinator | A lost worker |
+|---|---|---|
+| Only on the coordinator, with workers as a cache and as relays | About 600, before the cutoff | Affects no receipt |
+| On two workers (built) | 87, measured | Needs a copy, and an abstention if both are lost |
+
+The first would have carried 100,000 a second by calculation, and was the first plan, for its simplicity. It caps a pool at one machine's link and disk, however many workers it has. It remains as the fallback of every
+failure: what reaches the coordinator is stored there, as in a single process.
+
+The 87 bytes are sent plus received, from `TestCoordinatorMovesUnder100BytesARow`: 24,000 rows on three operators with two workers, from the first submission to publication. A peer's row costs its ID of 40 bytes and its
+location of 8. An own row's ID crosses twice, and own rows are a third there. The rest does not grow with the rows. The digests that let a copy skip verification would have cost 32 more, so a copy of a worker's submission is verified again.
+
+Making the predicted owner the second holder would save 550 LAN bytes a row among the workers. A batch would then survive the loss of its first holder only while all other workers do, so it was not built.
+
+### No record names the holders
+
+The design had them in each header record, to be checked when a worker connects. Every copy would then rewrite a record, and an old disk needs the listing anyway. So a header only says that its body is elsewhere.
+
+It also had the operator record a loss of data, and forget the header, once both holders lack a body. Keeping the header is simpler and promises more. The operator abstains exactly as after a loss, but only until a worker returns, a peer supplies
+the body, or the label's rounds are published. A worker that is merely slow to start never causes a recorded loss, which at five operators would halt the network.
+
+An operator abstains in every gap between two layouts too, because it cannot know yet what the next one has. A failure that is not yet detected is like a crash just after an ack.
+
+### Clients at workers
+
+A worker handles only the usual case, a new submission, in four calls for each batch. It forwards a copy whole, and the coordinator's `Submit` answers it. The rules for copies, which include asking for acks again and moving a submission
+into another lane, therefore exist once. One call for each request was rejected, because receipts would cross the coordinator's link at 800 bytes each.
+
+The coordinator and its workers share the queues, passes and verification, in `verifier`. What follows differs: a single process keeps one sync for header and body, where a worker needs its holders' sync and then the coordinator's.
+Running the in-process worker through those calls would have added a sync to every receipt of the default operator.
+
+A worker stores a peer's batch before the machine applies the quotas. Asking first would cost a round trip and state at the coordinator. Instead each worker takes at most twice its share of a source's quota, and only from that source itself.
+
+## Between operators
+
+Each batch is one HTTP/2 request to the next of the peer's workers. A sender reads the peer's announcement once a second while it has batches, and uses a layout only after an empty request to each endpoint has succeeded. Until then, and after
+any failure, frames go to the peer's coordinator. So a batch after an idle period waits for no handshake with a worker, and a firewall that blocks the workers costs only the offloading.
+
+## Not done
+
+- Nothing here has run on separate machines, so the link times above are calculated, and 100,000 submissions a second are not measured.
+- Replies to fetches, and batches that no worker has cached, pass through the coordinator. So do all downloads from a worker's API.
+- A flood of copies at the workers loads the coordinator as it would a single process.
+- The link scheduler does not see the backlog of batches that go to workers. Only the lane's wait for acks then makes an entry refuse.
+- If a worker fails between a header's sync and its broadcast, peers fetch that batch, which stalls the lane for up to a second. The second holder does not send it.
+- Workers serve no TLS, and do not reduce their threads under thousands of requests as the coordinator does.
