@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"maps"
@@ -31,7 +32,7 @@ cutoff is in that round, in a list of at least min_round_size (P6). The payloads
 random and are published like any others, so use a test network.
 
 To send from several machines, give each the same --first-round, a part of the
-rates and a --history file. Then pass all the files to "petrel loadgen check".`,
+rates and a --summary file. Then pass all the files to "petrel loadgen check".`,
 		Example: `  petrel loadgen --rounds 3 --base-rate 50 --burst-rate 3000 --burst-duration 20s
   petrel loadgen --burst-rate 30000 --batch-size 100 --history history.jsonl --json`,
 		Args: cobra.NoArgs,
@@ -91,6 +92,7 @@ rates and a --history file. Then pass all the files to "petrel loadgen check".`,
 		if err != nil {
 			return err
 		}
+		defer history.Close()
 		if len(history.Publications) == 0 {
 			return &exitError{fmt.Errorf("no operator served a round within %v of the last cutoff", config.Timeout), exitUnreachable}
 		}
@@ -102,7 +104,7 @@ rates and a --history file. Then pass all the files to "petrel loadgen check".`,
 func newLoadgenCheckCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "check HISTORY...",
-		Short: "Merge the histories of load generators and check them offline",
+		Short: "Merge the histories or summaries of load generators and check them offline",
 		Args:  cobra.MinimumNArgs(1),
 	}
 	loadNetwork, checkHistory := addNetworkFlag(command), addHistoryCheckFlags(command)
@@ -112,6 +114,7 @@ func newLoadgenCheckCommand() *cobra.Command {
 			return err
 		}
 		history := loadgen.NewHistory(network)
+		defer history.Close()
 		for _, path := range paths {
 			file, err := os.Open(path)
 			if err != nil {
@@ -126,23 +129,49 @@ func newLoadgenCheckCommand() *cobra.Command {
 	return command
 }
 
-// addHistoryCheckFlags adds --deadline and --json, and returns a function that
+// addHistoryCheckFlags adds --deadline, --summary and --json, and returns a function that
 // prints the report on a history and fails if it has violations.
 func addHistoryCheckFlags(command *cobra.Command) (checkHistory func(*loadgen.History) error) {
 	isJSON := addJSONFlag(command)
 	deadline := command.Flags().Duration("deadline", loadgen.PublicationDeadline, "time from cutoff within which a quorum must serve each round; 0 for no limit")
-	return func(history *loadgen.History) (err error) {
-		report := history.Check(*deadline)
+	summaryPath := command.Flags().String("summary", "", "write a small `FILE` that \"loadgen check\" merges like a history")
+	command.PreRunE = func(*cobra.Command, []string) error {
+		if *summaryPath == "" {
+			return nil
+		}
+		// A path that cannot be written must not cost a whole run.
+		file, err := os.OpenFile(*summaryPath, os.O_WRONLY|os.O_CREATE, 0o666)
+		if err != nil {
+			return markUsageError(err)
+		}
+		return file.Close()
+	}
+	return func(history *loadgen.History) error {
+		report, err := history.Check(command.Context(), *deadline)
+		if err != nil {
+			return err
+		}
 		if *isJSON {
 			err = printJSON(command, report)
 		} else {
 			err = printLoadReport(command, report)
+		}
+		if err == nil && *summaryPath != "" {
+			err = writeLoadSummary(command.Context(), history, *summaryPath)
 		}
 		if err == nil && report.ViolationCount > 0 {
 			err = fmt.Errorf("the history has %d violations", report.ViolationCount)
 		}
 		return err
 	}
+}
+
+func writeLoadSummary(ctx context.Context, history *loadgen.History, path string) error {
+	file, err := os.Create(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(history.WriteSummary(ctx, file), file.Close())
 }
 
 func printLoadReport(command *cobra.Command, report loadgen.Report) error {

@@ -76,7 +76,10 @@ func (l *Load) startGenerator(workload loadgen.Workload) {
 	}
 	l.nextRound++
 	if l.generators.TryGo(func() error {
-		_, err := loadgen.Run(l.cluster.T.Context(), config)
+		recorded, err := loadgen.Run(l.cluster.T.Context(), config)
+		if err == nil {
+			recorded.Close()
+		}
 		if history.Len() == 0 && l.cluster.Client.GetOpenRound() > config.FirstRound {
 			return nil // This process was not scheduled until the round had closed.
 		}
@@ -122,7 +125,7 @@ func (c *Cluster) recordRound(history *loadgen.History, number uint64, operators
 	for _, output := range outputs {
 		contents.OutputHashes = append(contents.OutputHashes, sha256.Sum256(output))
 	}
-	history.Contents[number] = contents
+	history.AddContents(contents)
 }
 
 // Finish ends the load, and checks its history and otherRequests against package loadgen's promises.
@@ -134,6 +137,7 @@ func (l *Load) Finish(otherRequests ...loadgen.RequestRecord) loadgen.Report {
 	<-l.stopped
 	c.RequireSuccess(l.generators.Wait())
 	history := loadgen.NewHistory(c.Network)
+	defer history.Close()
 	for _, part := range l.histories {
 		if part.Len() > 0 {
 			c.RequireSuccess(history.MergeFile(part))
@@ -147,14 +151,17 @@ func (l *Load) Finish(otherRequests ...loadgen.RequestRecord) loadgen.Report {
 	}
 	// The round after the last label counts too: it could repeat an output.
 	for round := l.firstRound; round <= l.nextRound; round++ {
-		if _, isRecorded := history.Contents[round]; !isRecorded {
+		if !history.HasContents(round) {
 			c.recordRound(history, round, running)
 		}
 	}
 	c.RequireSuccess(loadgen.UpdateConfiguration(c.NewContext(), c.Client, history.Publications[l.nextRound][0].Header))
 	history.Configuration = c.Client.Configuration()
-	history.Requests = append(history.Requests, otherRequests...)
-	report := history.Check(loadgen.PublicationDeadline)
+	for _, request := range otherRequests {
+		history.AddRequest(request)
+	}
+	report, err := history.Check(c.NewContext(), loadgen.PublicationDeadline)
+	c.RequireSuccess(err)
 	var maxDelaySeconds float64
 	for _, round := range report.Rounds {
 		if delay := round.CutoffToPublishSeconds; delay != nil {
@@ -174,7 +181,7 @@ func (l *Load) Finish(otherRequests ...loadgen.RequestRecord) loadgen.Report {
 			c.T.Errorf("operator %d is %s and holds %d proofs of misbehaviour", operator, status.State, status.EvidenceCount)
 		}
 	}
-	_, _, err := c.Client.CompareRound(c.NewContext(), l.nextRound)
+	_, _, err = c.Client.CompareRound(c.NewContext(), l.nextRound)
 	c.RequireSuccess(err)
 	return report
 }

@@ -70,24 +70,38 @@ func (s *scenario) encodeFile(submissions []SubmissionRecord) []byte {
 	return file.Bytes()
 }
 
-// checkFiles also checks that compaction does not change the report.
-func checkFiles(t *testing.T, files ...[]byte) Report {
+func mergeFiles(t *testing.T, files ...[]byte) *History {
 	history := NewHistory(getTestNetwork())
+	t.Cleanup(history.Close)
 	for _, file := range files {
 		if err := history.MergeFile(bytes.NewReader(file)); err != nil {
 			t.Fatal(err)
 		}
 	}
-	report := history.Check(PublicationDeadline)
-	for round := uint64(1); round <= 2; round++ {
-		history.compactBefore(round)
-		if compacted := history.Check(PublicationDeadline); !reflect.DeepEqual(compacted, report) {
-			t.Errorf("report %+v after compaction before round %d, expected %+v", compacted, round, report)
-		}
+	return history
+}
+
+func checkHistory(t *testing.T, history *History) Report {
+	report, err := history.Check(t.Context(), PublicationDeadline)
+	if err != nil {
+		t.Fatal(err)
 	}
-	hasLabelOne := func(request RequestRecord) bool { return request.Submissions[0].ID.Label == 1 }
-	if slices.ContainsFunc(history.Requests, hasLabelOne) || len(history.Contents) != 1 {
-		t.Errorf("compaction left %d requests and %d rounds", len(history.Requests), len(history.Contents))
+	return report
+}
+
+// checkFiles also checks that the report stays the same as one file after another is replaced by its summary.
+func checkFiles(t *testing.T, files ...[]byte) Report {
+	report := checkHistory(t, mergeFiles(t, files...))
+	files = slices.Clone(files)
+	for index, file := range files {
+		var summary bytes.Buffer
+		if err := mergeFiles(t, file).WriteSummary(t.Context(), &summary); err != nil {
+			t.Fatal(err)
+		}
+		files[index] = summary.Bytes()
+		if merged := checkHistory(t, mergeFiles(t, files...)); !reflect.DeepEqual(merged, report) {
+			t.Errorf("report %+v with %d summaries, expected %+v", merged, index+1, report)
+		}
 	}
 	return report
 }
@@ -196,7 +210,10 @@ func TestAnonymitySetIsCheckedByTheRulesOfItsLabel(t *testing.T) {
 		if err := history.MergeFile(&file); err != nil {
 			t.Fatal(err)
 		}
-		violations := history.checkSubmissions(math.MaxUint64).violations
+		// The history has too few publications for P4 and P5.
+		violations := slices.DeleteFunc(checkHistory(t, history).Violations, func(violation Violation) bool {
+			return violation.Promise == "P4" || violation.Promise == "P5"
+		})
 		if len(violations) != min(len(test.expected), 1) || test.expected != "" && (violations[0].Promise != "P6" || !strings.Contains(violations[0].Detail, test.expected)) {
 			t.Errorf("%s: violations %v, expected %q", name, violations, test.expected)
 		}
@@ -243,12 +260,13 @@ func FuzzMergeFile(f *testing.F) {
 	runLine, records, _ := bytes.Cut(s.encodeFile(s.submissions), []byte("\n"))
 	f.Add(records)
 	f.Add([]byte(`{"publication":{"operator":-1},"contents":{"offset":-1}}`))
+	f.Add([]byte(`{"findings":{"failure_latencies":{"-1":-1},"list_violations":{"1":{"listed":[{}]}}}}`))
 	f.Fuzz(func(t *testing.T, records []byte) {
 		history := NewHistory(getTestNetwork())
 		if err := history.MergeFile(bytes.NewReader(slices.Concat(runLine, []byte("\n"), records))); err != nil && !errors.Is(err, ErrInvalidHistory) {
 			t.Fatal(err)
 		}
-		if _, err := json.Marshal(history.Check(PublicationDeadline)); err != nil {
+		if _, err := json.Marshal(checkHistory(t, history)); err != nil {
 			t.Fatal(err)
 		}
 	})

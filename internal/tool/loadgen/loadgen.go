@@ -15,12 +15,11 @@ import (
 	"cmp"
 	"context"
 	"crypto/ed25519"
-	cryptorand "crypto/rand"
-	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io"
 	"math/rand/v2"
+	"net/http"
 	"sync"
 	"time"
 
@@ -28,6 +27,9 @@ import (
 
 	"petrel.example/petrel/client"
 	"petrel.example/petrel/client/wire"
+	"petrel.example/petrel/internal/failover"
+	"petrel.example/petrel/internal/fetch"
+	"petrel.example/petrel/internal/netview"
 	"petrel.example/petrel/internal/platform/descriptors"
 	"petrel.example/petrel/protocol"
 )
@@ -38,8 +40,6 @@ const (
 	// that waits for a limit still counts its latency from its scheduled time.
 	maxRunningRequests    = 16384
 	maxRunningSubmissions = 1 << 16
-	// encryptionBlockSize is the number of payloads between checks for cancellation.
-	encryptionBlockSize = 4096
 )
 
 // Config describes one generator's run.
@@ -88,18 +88,13 @@ type generator struct {
 	recorder
 	// clients[i] starts its requests at operator i. clients[0] encrypts and reads.
 	clients []*client.Client
-}
-
-// roundLoad is the schedule of one label with its encrypted submissions.
-type roundLoad struct {
-	label         uint64
-	schedule      []scheduledRequest
-	submissions   []*protocol.Submission
-	payloadHashes []protocol.Hash
+	// roster and httpClient download the lists of rounds.
+	roster     *failover.Roster
+	httpClient *http.Client
 }
 
 // Run sends the load, waits for its publication and returns the history. Refusals
-// and missing rounds are not errors: History.Check reports on them.
+// and missing rounds are not errors: History.Check reports on them. The caller closes the history.
 func Run(ctx context.Context, config Config) (*History, error) {
 	if err := config.Validate(); err != nil {
 		return nil, err
@@ -107,7 +102,10 @@ func Run(ctx context.Context, config Config) (*History, error) {
 	descriptors.GrowTable()
 	config.Progress = cmp.Or(config.Progress, io.Discard)
 	g := &generator{Config: config, clients: []*client.Client{client.New(config.Network, client.Options{})}}
-	g.history = NewHistory(config.Network)
+	g.history, g.httpClient = NewHistory(config.Network), fetch.NewHTTPClient(fetch.NewTransport())
+	defer g.httpClient.CloseIdleConnections()
+	g.roster = failover.NewRoster(netview.New(config.Network), g.httpClient,
+		failover.Options{HedgeDelay: client.DefaultHedgeDelay, RetryTimeout: client.DefaultRetryTimeout})
 	if config.History != nil {
 		g.output = bufio.NewWriterSize(config.History, 1<<18)
 	}
@@ -119,7 +117,11 @@ func Run(ctx context.Context, config Config) (*History, error) {
 	for _, opened := range g.clients {
 		opened.Close()
 	}
-	return g.history, errors.Join(err, g.flush())
+	if err = errors.Join(err, g.flush()); err != nil {
+		g.history.Close()
+		return nil, err
+	}
+	return g.history, nil
 }
 
 func (g *generator) runRounds(ctx context.Context) (err error) {
@@ -163,7 +165,11 @@ func (g *generator) runRounds(ctx context.Context) (err error) {
 		var requests errgroup.Group
 		requests.SetLimit(min(maxRunningRequests, maxRunningSubmissions/g.Workload.BatchSize))
 		for load := range loads {
-			sentLoads <- g.sendLoad(ctx, load, &requests)
+			sent, err := g.sendLoad(ctx, load, &requests)
+			if err != nil {
+				cancel(err)
+			}
+			sentLoads <- sent
 		}
 		close(sentLoads)
 		requests.Wait() // Failures are in the history.
@@ -177,73 +183,42 @@ func (g *generator) printProgress(format string, arguments ...any) {
 	fmt.Fprintf(g.Progress, format+"\n", arguments...)
 }
 
-// chooseFirstRound times the encryption of a sample to predict that of schedule.
-func (g *generator) chooseFirstRound(ctx context.Context, schedule []scheduledRequest) (uint64, error) {
-	const safetyFactor = 1.5
-	if len(schedule) == 0 {
-		return max(g.Network.OpenRound(time.Now()), 1), nil
-	}
-	totalCount := countScheduled(schedule)
-	sampleCount := min(totalCount, encryptionBlockSize)
-	// The first call builds the key's tables, which must not count as time for each row.
-	if _, err := g.encryptLoad(ctx, 1, []scheduledRequest{{count: 1}}); err != nil {
-		return 0, err
-	}
-	start := time.Now()
-	_, err := g.encryptLoad(ctx, 1, []scheduledRequest{{count: sampleCount}})
-	predicted := time.Duration(safetyFactor * float64(time.Since(start)) * float64(totalCount) / float64(sampleCount))
-	return g.Network.OpenRound(time.Now().Add(predicted-schedule[0].offset)) + 1, err
-}
-
-func (g *generator) encryptLoad(ctx context.Context, label uint64, schedule []scheduledRequest) (roundLoad, error) {
-	load := roundLoad{label: label, schedule: schedule}
-	for remaining := countScheduled(schedule); remaining > 0 && ctx.Err() == nil; remaining -= encryptionBlockSize {
-		payloads := make([]protocol.Payload, min(remaining, encryptionBlockSize))
-		for i := range payloads {
-			cryptorand.Read(payloads[i][:])
-			load.payloadHashes = append(load.payloadHashes, sha256.Sum256(payloads[i][:]))
-		}
-		submissions, err := g.clients[0].Encrypt(label, payloads, nil)
-		if err == nil && g.IssuerKey != nil { // The operators judge the key, so that a history can record their refusals.
-			err = protocol.AuthorizeSubmissions(g.Network.ID, submissions, g.IssuerKey)
-		}
-		if err != nil {
-			return load, err
-		}
-		load.submissions = append(load.submissions, submissions...)
-	}
-	return load, ctx.Err()
-}
-
 // sendLoad starts each request at its scheduled time, whether or not earlier ones have finished.
-func (g *generator) sendLoad(ctx context.Context, load roundLoad, requests *errgroup.Group) sentLoad {
-	sent := sentLoad{load.label, new(sync.WaitGroup)}
+func (g *generator) sendLoad(ctx context.Context, load roundLoad, requests *errgroup.Group) (sentLoad, error) {
+	defer load.file.Close()
+	sent, reader := sentLoad{load.label, new(sync.WaitGroup)}, load.openReader()
 	var maxLag time.Duration
-	sentCount := 0
 	for _, request := range load.schedule {
+		prepared := make([]preparedSubmission, request.count)
+		if _, err := io.ReadFull(reader, getBytes(prepared)); err != nil {
+			return sent, fmt.Errorf("read the submissions of round %d from TMPDIR: %w", load.label, err)
+		}
 		scheduledAt := g.Network.Cutoff(load.label - 1).Add(request.offset)
 		if !sleepFor(ctx, time.Until(scheduledAt)) {
-			return sent
+			return sent, nil
 		}
-		submissions, payloadHashes := load.submissions[sentCount:][:request.count], load.payloadHashes[sentCount:]
-		sentCount += request.count
-		for index, entry := range []int{request.entry, request.copyEntry} {
+		for index, entry := range []uint16{request.entry, request.copyEntry} {
 			if entry != 0 {
 				sent.requests.Add(1)
 				requests.Go(func() error {
 					defer sent.requests.Done()
-					g.sendRequest(ctx, RequestRecord{Entry: entry, IsCopy: index > 0, ScheduledAt: scheduledAt}, submissions, payloadHashes)
+					g.sendRequest(ctx, RequestRecord{Entry: int(entry), IsCopy: index > 0, ScheduledAt: scheduledAt}, prepared)
 					return nil
 				})
 			}
 		}
 		maxLag = max(maxLag, time.Since(scheduledAt))
 	}
-	g.printProgress("Round %d: sent %d submissions, at most %v behind schedule.", load.label, sentCount, maxLag.Round(time.Millisecond))
-	return sent
+	g.printProgress("Round %d: sent %d submissions, at most %v behind schedule.",
+		load.label, countScheduled(load.schedule), maxLag.Round(time.Millisecond))
+	return sent, nil
 }
 
-func (g *generator) sendRequest(ctx context.Context, record RequestRecord, submissions []*protocol.Submission, payloadHashes []protocol.Hash) {
+func (g *generator) sendRequest(ctx context.Context, record RequestRecord, prepared []preparedSubmission) {
+	submissions := make([]*protocol.Submission, len(prepared))
+	for i := range prepared {
+		submissions[i] = &prepared[i].submission
+	}
 	results := g.submitToEntry(ctx, record.Entry, submissions)
 	record.CompletedAt = time.Now()
 	for i, result := range results {
@@ -251,7 +226,7 @@ func (g *generator) sendRequest(ctx context.Context, record RequestRecord, submi
 		if result.Err != nil {
 			outcome = cmp.Or(string(client.GetProblemCode(result.Err)), OutcomeNoResponse)
 		}
-		record.Submissions = append(record.Submissions, SubmissionRecord{result.ID, payloadHashes[i], outcome})
+		record.Submissions = append(record.Submissions, SubmissionRecord{result.ID, prepared[i].payloadHash, outcome})
 	}
 	g.recordLine(line{Request: &record})
 }

@@ -3,9 +3,7 @@ package loadgen
 import (
 	"cmp"
 	"context"
-	"crypto/sha256"
 	"fmt"
-	"slices"
 	"sync"
 	"time"
 
@@ -47,17 +45,22 @@ func (g *generator) collectResults(ctx context.Context, loads <-chan sentLoad, l
 			return err
 		}
 		load.requests.Wait()
-		g.limitMemory(load.label)
 	}
-	if g.hasDeferredReceipt(lastRound) {
+	// The check blocks the recorder, so the last operators are observed first.
+	g.waitForOperators(ctx, lastRound, g.Network.OperatorCount(), time.Now().Add(lastOperatorTimeout))
+	isUnconfirmed, err := g.hasUnconfirmedReceipt(ctx, lastRound)
+	if err != nil {
+		return cmp.Or(context.Cause(ctx), err)
+	}
+	if isUnconfirmed {
 		lastRound++
 		g.printProgress("Waiting for round %d, which must hold the remaining receipts.", lastRound)
 		g.waitForOperators(ctx, lastRound, g.Network.Quorum(), g.Network.Cutoff(lastRound).Add(g.Timeout))
 		if err := g.recordContents(ctx, lastRound); err != nil {
 			return err
 		}
+		g.waitForOperators(ctx, lastRound, g.Network.OperatorCount(), time.Now().Add(lastOperatorTimeout))
 	}
-	g.waitForOperators(ctx, lastRound, g.Network.OperatorCount(), time.Now().Add(lastOperatorTimeout))
 	return context.Cause(ctx)
 }
 
@@ -65,62 +68,6 @@ func (g *generator) collectResults(ctx context.Context, loads <-chan sentLoad, l
 func (g *generator) waitForOperators(ctx context.Context, round uint64, operatorCount int, deadline time.Time) {
 	for g.countPublications(round) < operatorCount && time.Now().Before(deadline) && sleepFor(ctx, pollInterval) {
 	}
-}
-
-// hasDeferredReceipt reports whether round is published without a submission that
-// has its label and a receipt.
-func (g *generator) hasDeferredReceipt(round uint64) bool {
-	g.mutex.Lock()
-	defer g.mutex.Unlock()
-	contents, isPublished := g.history.Contents[round]
-	return isPublished && slices.ContainsFunc(g.history.Requests, func(request RequestRecord) bool {
-		return slices.ContainsFunc(request.Submissions, func(submission SubmissionRecord) bool {
-			_, isInput := slices.BinarySearchFunc(contents.InputIDs, submission.ID, protocol.SubmissionID.Compare)
-			return submission.ID.Label == round && submission.Outcome == OutcomeReceipt && !isInput
-		})
-	})
-}
-
-// recordContents does nothing for a round that no operator has served.
-func (g *generator) recordContents(ctx context.Context, number uint64) error {
-	if g.countPublications(number) == 0 {
-		return context.Cause(ctx)
-	}
-	ctx, cancel := context.WithTimeout(ctx, g.Timeout)
-	defer cancel()
-	var ids []protocol.SubmissionID
-	var outputs [][]byte
-	reader := g.clients[0]
-	err := reader.RetryDuringOutage(ctx, func() error {
-		round, err := reader.GetRound(ctx, number)
-		if err != nil {
-			return err
-		}
-		if err := UpdateConfiguration(ctx, reader, round.Header); err != nil {
-			return err
-		}
-		if ids, err = reader.GetInputIDs(ctx, round.Header); err != nil {
-			return err
-		}
-		outputs, err = reader.GetOutputs(ctx, round.Header)
-		return err
-	})
-	if err != nil {
-		return fmt.Errorf("download round %d: %w", number, err)
-	}
-	if amendments := reader.Configuration().Amendments(number); len(amendments) > 0 {
-		g.recordLine(line{Amendments: &amendments})
-	}
-	for offset := 0; offset == 0 || offset < len(ids); offset += rowsPerLine {
-		end := min(offset+rowsPerLine, len(ids))
-		part := ContentsRecord{Round: number, Offset: offset, InputIDs: ids[offset:end]}
-		for _, output := range outputs[offset:end] {
-			part.OutputHashes = append(part.OutputHashes, sha256.Sum256(output))
-		}
-		g.recordLine(line{Contents: &part})
-	}
-	g.printProgress("Round %d: downloaded %d outputs.", number, len(ids))
-	return g.flush()
 }
 
 // UpdateConfiguration asks the operators until reader has the amendments that header covers.

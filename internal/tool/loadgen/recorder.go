@@ -2,6 +2,7 @@ package loadgen
 
 import (
 	"bufio"
+	"context"
 	"encoding/json"
 	"errors"
 	"sync"
@@ -30,17 +31,12 @@ func (r *recorder) recordLine(added line) {
 	}
 }
 
-// limitMemory compacts the history before round if it has more than maxRetainedRows inputs there.
-func (r *recorder) limitMemory(round uint64) {
+// hasUnconfirmedReceipt reports whether round is recorded without a submission that has its label and a receipt.
+func (r *recorder) hasUnconfirmedReceipt(ctx context.Context, round uint64) (bool, error) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	rowCount := -len(r.history.Contents[round].InputIDs)
-	for _, contents := range r.history.Contents {
-		rowCount += len(contents.InputIDs)
-	}
-	if rowCount > maxRetainedRows {
-		r.history.compactBefore(round)
-	}
+	found, err := r.history.computeFindings(ctx)
+	return r.history.HasContents(round) && found.UnconfirmedCounts[round] > 0, err
 }
 
 func (r *recorder) countPublications(round uint64) int {

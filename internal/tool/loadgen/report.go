@@ -2,7 +2,6 @@ package loadgen
 
 import (
 	"maps"
-	"math"
 	"slices"
 	"time"
 )
@@ -37,55 +36,20 @@ type RoundReport struct {
 	ReceiptLatency Latency `json:"receipt_latency"`
 }
 
-// Latency summarizes the times from the scheduled send to the verified receipt, or to the
-// final error. Copies are excluded.
-type Latency struct {
-	Count       int     `json:"count"`
-	P50Seconds  float64 `json:"p50_seconds"`
-	P90Seconds  float64 `json:"p90_seconds"`
-	P99Seconds  float64 `json:"p99_seconds"`
-	P999Seconds float64 `json:"p999_seconds"`
-	MaxSeconds  float64 `json:"max_seconds"`
-}
-
-// summarizeLatency sorts samples and returns their nearest-rank percentiles.
-func summarizeLatency(samples []time.Duration) Latency {
-	if len(samples) == 0 {
-		return Latency{}
-	}
-	slices.Sort(samples)
-	getQuantile := func(fraction float64) float64 {
-		return samples[int(math.Ceil(fraction*float64(len(samples))))-1].Seconds()
-	}
-	return Latency{len(samples), getQuantile(0.5), getQuantile(0.9), getQuantile(0.99), getQuantile(0.999), getQuantile(1)}
-}
-
-func (f *findings) addMeasurement(request RequestRecord, submission SubmissionRecord, isNewID bool) {
-	if isNewID {
-		f.submissionCount++
-	}
-	if request.IsCopy {
-		f.copyOutcomes[submission.Outcome]++
-		return
-	}
-	f.outcomes[submission.Outcome]++
-	if label := submission.ID.Label; submission.Outcome == OutcomeReceipt {
-		f.latenciesByLabel[label] = append(f.latenciesByLabel[label], request.CompletedAt.Sub(request.ScheduledAt))
-	} else {
-		f.failureLatencies = append(f.failureLatencies, request.CompletedAt.Sub(request.ScheduledAt))
-	}
-}
-
 func (c *checker) buildReport() Report {
-	report := Report{SubmissionCount: c.submissionCount, Outcomes: c.outcomes, CopyOutcomes: c.copyOutcomes, Violations: c.violations}
-	for _, count := range c.violationCounts {
-		report.ViolationCount += count
+	var receiptLatencies histogram
+	for _, latencies := range c.LatenciesByLabel {
+		addCounts(&receiptLatencies, latencies)
 	}
-	report.ReceiptLatency = summarizeLatency(slices.Concat(slices.Collect(maps.Values(c.latenciesByLabel))...))
-	report.FailureLatency = summarizeLatency(c.failureLatencies)
+	report := Report{
+		SubmissionCount: c.SubmissionCount, Outcomes: c.Outcomes, CopyOutcomes: c.CopyOutcomes,
+		ReceiptLatency: receiptLatencies.summarizeLatency(), FailureLatency: c.FailureLatencies.summarizeLatency(),
+		ViolationCount: c.Violations.Count, Violations: append([]Violation{}, c.Violations.Listed...),
+	}
 	for _, round := range c.rounds {
 		delays := c.listPublicationDelays(round)
-		summary := RoundReport{Round: round, ShuffleCount: c.countShufflers(round), OperatorCount: len(delays), ReceiptLatency: summarizeLatency(c.latenciesByLabel[round])}
+		summary := RoundReport{Round: round, ShuffleCount: c.countShufflers(round), OperatorCount: len(delays),
+			ReceiptLatency: c.LatenciesByLabel[round].summarizeLatency()}
 		if len(delays) > 0 {
 			summary.InputCount = c.Publications[round][0].Header.InputCount
 		}

@@ -69,9 +69,9 @@ func (w Workload) Validate(network *protocol.Network) error {
 // scheduledRequest is one request of a round's schedule.
 type scheduledRequest struct {
 	offset    time.Duration // From the opening of the round.
-	count     int
-	entry     int
-	copyEntry int // 0 if no copy is sent.
+	count     uint16
+	entry     uint16
+	copyEntry uint16 // 0 if no copy is sent.
 }
 
 // drawSchedule returns a round's requests in time order. Each phase has exactly
@@ -82,14 +82,14 @@ func (w Workload) drawSchedule(network *protocol.Network, random *rand.Rand) (sc
 		for remaining := int(math.Round(rate * duration.Seconds())); remaining > 0; remaining -= w.BatchSize {
 			request := scheduledRequest{
 				offset: start + time.Duration(random.Int64N(int64(duration))),
-				count:  min(remaining, w.BatchSize),
-				entry:  1 + random.IntN(network.OperatorCount()),
+				count:  uint16(min(remaining, w.BatchSize)),
+				entry:  uint16(1 + random.IntN(network.OperatorCount())),
 			}
 			if len(w.BusyEntries) > 0 && random.Float64() < w.BusyShare {
-				request.entry = w.BusyEntries[random.IntN(len(w.BusyEntries))]
+				request.entry = uint16(w.BusyEntries[random.IntN(len(w.BusyEntries))])
 			}
 			if random.Float64() < w.CopyShare {
-				request.copyEntry = 1 + random.IntN(network.OperatorCount())
+				request.copyEntry = uint16(1 + random.IntN(network.OperatorCount()))
 			}
 			schedule = append(schedule, request)
 		}
@@ -103,7 +103,7 @@ func (w Workload) drawSchedule(network *protocol.Network, random *rand.Rand) (sc
 
 func countScheduled(schedule []scheduledRequest) (count int) {
 	for _, request := range schedule {
-		count += request.count
+		count += int(request.count)
 	}
 	return count
 }
