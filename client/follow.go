@@ -127,6 +127,12 @@ func (c *Client) receiveRound(ctx context.Context, number uint64, prefetch prefe
 	return round, err
 }
 
+// IsOutage reports whether err is a failure of the operators, after which the same request can succeed.
+func (c *Client) IsOutage(err error) bool {
+	return fetch.IsOperatorFault(err) || errors.Is(err, ErrSuccessorUnavailable) ||
+		(GetProblemCode(err) != "" && !c.IsPruned(err))
+}
+
 // RetryDuringOutage repeats request, which uses this package, for as long as it
 // fails because of the operators, and looks for changed addresses in between. It returns
 // at once on a local error, a fork or a transcript that a quorum has pruned. While another operator is down and
@@ -139,8 +145,7 @@ func (c *Client) RetryDuringOutage(ctx context.Context, request func() error) er
 			c.tracker.RefreshAddresses(ctx)
 		}
 		err := request()
-		isOutage := fetch.IsOperatorFault(err) || errors.Is(err, ErrSuccessorUnavailable) ||
-			(GetProblemCode(err) != "" && !c.IsPruned(err))
+		isOutage := c.IsOutage(err)
 		if !isOutage && c.IsPruned(err) && failover.HasAbsentOperator(err) {
 			now := time.Now()
 			if holderDeadline.IsZero() {

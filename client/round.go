@@ -44,6 +44,9 @@ func (c *Client) CompareRound(ctx context.Context, number uint64) (round *wire.R
 	return c.reader.CompareRound(ctx, number)
 }
 
+// VerifyHeader checks the signatures of a header from another source. Later calls report a fork that involves it.
+func (c *Client) VerifyHeader(header protocol.SignedHeader) error { return c.view.VerifyHeader(header) }
+
 // GetOutputs returns the sorted payloads of a round, checked against header,
 // which must be verified, as the header of a round from this package is. It checks
 // no proof: before paying, call GetVerifiedOutputs instead.

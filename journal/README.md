@@ -77,6 +77,7 @@ Each file in [bugs/](bugs) records one bug: its finder, symptom, cause, fix, cos
 | [expiry-and-refunds](expiry-and-refunds.md) | When a refund is safe, and how amounts are proved |
 | [payout-loop](payout-loop.md) | Paying or refunding each withdrawal once |
 | [payout-outbox](payout-outbox.md) | Staged settlements, the outbox, grouped charges and purging |
+| [payout-typescript](payout-typescript.md) | The Go verifier in a Node.js worker, and the port of the outbox |
 | [verified-outputs](verified-outputs.md) | Checking proofs before printing outputs |
 | [streamed-verification](streamed-verification.md) | Verifying a transcript while it downloads |
 | [monitor](monitor.md) | An auditor that keeps state between runs |

@@ -35,11 +35,12 @@ var postgresSettings = []string{"shared_buffers=2GB", "max_wal_size=8GB"}
 
 // bench holds the servers of one benchmark.
 type bench struct {
-	cluster  *localcluster.Cluster
-	isReused bool // An earlier run has left the round and its charges.
-	postgres *localpostgres.Server
-	proxy    *delayProxy
-	admin    *sql.DB // It connects without the delay.
+	cluster        *localcluster.Cluster
+	isReused       bool   // An earlier run has left the round and its charges.
+	executablePath string // Of petrel.
+	postgres       *localpostgres.Server
+	proxy          *delayProxy
+	admin          *sql.DB // It connects without the delay.
 }
 
 func openBench(ctx context.Context, directory string) (_ *bench, err error) {
@@ -72,6 +73,7 @@ func openBench(ctx context.Context, directory string) (_ *bench, err error) {
 func (b *bench) startNetwork(ctx context.Context, directory string) (err error) {
 	options := localcluster.Options{Directory: filepath.Join(directory, "network"), Executable: filepath.Join(directory, "petrel"),
 		OperatorCount: *operatorCount, Parameters: protocol.NewDefaultParameters()}
+	b.executablePath = options.Executable
 	build := exec.CommandContext(ctx, "go", "build", "-o", options.Executable, "petrel.example/petrel/cmd/petrel")
 	if output, err := build.CombinedOutput(); err != nil {
 		return fmt.Errorf("go build: %w\n%s", err, output)

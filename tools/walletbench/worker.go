@@ -56,7 +56,8 @@ func (b *bench) newCommand(ctx context.Context, name string) *exec.Cmd {
 		arguments = []string{"node", "sdk/typescript/bench/wallet-worker.js"}
 	}
 	command := exec.CommandContext(ctx, arguments[0], arguments[1:]...)
-	command.Env = append(os.Environ(), "PETREL_NETWORK="+b.cluster.GetNetworkPath(), "DATABASE_URL="+b.formatDelayedURL(runDatabase))
+	command.Env = append(os.Environ(), "PETREL_NETWORK="+b.cluster.GetNetworkPath(), "DATABASE_URL="+b.formatDelayedURL(runDatabase),
+		"PETREL_EXECUTABLE="+b.executablePath)
 	command.Stdout, command.Stderr = os.Stderr, os.Stderr
 	command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	return command

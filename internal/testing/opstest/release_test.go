@@ -24,6 +24,8 @@ func TestReleaseIsSignedAndItsImageRunsWithoutRoot(t *testing.T) {
 	s.runCommand("%s linux/%s", script, runtime.GOARCH)
 	image := "petrel-9.9.9-linux-" + runtime.GOARCH + ".oci.tar"
 	s.expectOutput(0, image+": OK", "sh -ec %s", s.getManualBlock("Install", 0))
+	npmPackage := "petrel-verifier-linux-" + strings.Replace(runtime.GOARCH, "amd64", "x64", 1) + "-9.9.9.tgz"
+	s.expectOutput(0, npmPackage+": OK", "sha256sum --check SHA256SUMS")
 	s.writeFile("SHA256SUMS", s.readFile("SHA256SUMS")+"\n")
 	s.expectOutput(255, "incorrect signature", "sh -ec %s", s.getManualBlock("Install", 0))
 

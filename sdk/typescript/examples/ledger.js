@@ -9,30 +9,34 @@ import { createInterface } from "node:readline";
 import { DatabaseSync } from "node:sqlite";
 import { parseArgs } from "node:util";
 import { Client, parseIssuerKey, parseNetwork } from "petrel-sdk";
-import { CheckpointFile, ThreadedIssuer } from "petrel-sdk/node";
-import { abandonNetwork, guardAgainstRollback, runPayoutLoop, SqlStore, wrapSqlite } from "petrel-sdk/payout";
-import { createRoundVerifier } from "petrel-sdk/verify";
+import { CheckpointFile, createNativeVerifier, ThreadedIssuer } from "petrel-sdk/node";
+import { abandonNetwork, guardAgainstRollback, runPayoutLoop, SqlOutbox, wrapSqlite } from "petrel-sdk/payout";
 
-const client = new Client(parseNetwork(readFileSync("network.json", "utf8")), { onRetry: (error) => console.error(error.message) });
+const logError = (error) => console.error(error.message);
+const client = new Client(parseNetwork(readFileSync("network.json", "utf8")), { onRetry: logError });
 const connection = new DatabaseSync("ledger.db", { timeout: 60_000 });
 connection.exec("CREATE TABLE IF NOT EXISTS entries (account TEXT, coins INTEGER)");
+const store = await SqlOutbox.open(wrapSqlite(connection));
 
-const addEntry = (query, account, coins) => query("INSERT INTO entries VALUES ($1, $2)", [account, coins]);
+async function addEntries(query, accounts, coins) {
+  await query("INSERT INTO entries SELECT value, $2 FROM json_each($1)", [JSON.stringify(accounts), coins]);
+}
 
-const store = await SqlStore.open(wrapSqlite(connection), async (query, { outputs, expired }) => {
+function makePayments(query, { outputs, refunds }) {
   // The first 20 bytes of a payload are the recipient's address.
-  for (const { payload } of outputs) await addEntry(query, Buffer.from(payload).toString("hex", 0, 20), 1);
-  for (const { account } of expired) await addEntry(query, account, 1);
-});
+  const recipients = outputs.map(({ payload }) => Buffer.from(payload).toString("hex", 0, 20));
+  return addEntries(query, [...recipients, ...refunds.map(({ account }) => account)], 1);
+}
 
 async function chargeSubmissions() {
   const issuer = new ThreadedIssuer(client, parseIssuerKey(readFileSync("issuer.key", "utf8")), { threadCount: 1 });
+  const charger = store.createCharger((query, charges) => addEntries(query, charges.map(({ account }) => account), -1));
   for await (const line of createInterface({ input: process.stdin })) {
     const [account, networkId, submission] = line.trim().split(/\s+/); // trim also removes a byte order mark.
     if (account === "") continue;
     const signed = await issuer.authorize(Buffer.from(submission, "hex"), networkId);
     const id = (await client.findNetwork(networkId)).getSubmissionId(signed);
-    await store.addCharge({ networkId, id, account }, (query) => addEntry(query, account, -1));
+    await charger.addCharge({ networkId, id, account });
     console.log(Buffer.from(signed).toString("hex"));
   }
 }
@@ -41,7 +45,17 @@ async function chargeSubmissions() {
 const { positionals, values } = parseArgs({ allowPositionals: true, options: { "skip-round": { type: "string", multiple: true }, force: { type: "boolean" } } });
 const command = positionals.join(" ");
 const guarded = guardAgainstRollback(store, new CheckpointFile("checkpoint.json"));
-if (command === "charge") await chargeSubmissions();
-else if (command === "pay") await runPayoutLoop(client, guarded, { verifyRound: createRoundVerifier(), skipRounds: values["skip-round"]?.map(Number) });
-else if (command === "abandon") await abandonNetwork(guarded, client, { force: values.force });
-else throw new Error("usage: node ledger.js [--skip-round NUMBER] [--force] charge|pay|abandon");
+if (command === "charge") {
+  await chargeSubmissions();
+} else if (command === "pay") {
+  const controller = new AbortController();
+  store.runPayments(makePayments, { onError: logError, signal: controller.signal });
+  await runPayoutLoop(client, guarded, { verifyRound: createNativeVerifier(), skipRounds: values["skip-round"]?.map(Number) });
+  controller.abort(); // The network has ended without a successor.
+  await store.payDue(makePayments);
+} else if (command === "abandon") {
+  await abandonNetwork(guarded, client, { force: values.force });
+  await store.payDue(makePayments);
+} else {
+  throw new Error("usage: node ledger.js [--skip-round NUMBER] [--force] charge|pay|abandon");
+}

@@ -2,7 +2,7 @@
 import assert from "node:assert/strict";
 import { execFile, spawn } from "node:child_process";
 import { copyFile, readdir, readFile, writeFile } from "node:fs/promises";
-import { join } from "node:path";
+import { dirname, join } from "node:path";
 import { createInterface } from "node:readline";
 import { test } from "node:test";
 import { promisify } from "node:util";
@@ -15,8 +15,8 @@ const typedProgram = `
   import { DatabaseSync } from "node:sqlite";
   import { Pool } from ${JSON.stringify(join(packageDirectory, "node_modules/@types/pg/index.js"))};
   import { Client, parseNetwork, type Receipt } from "petrel-sdk";
-  import { FileStore } from "petrel-sdk/node";
-  import { runPayoutLoop, SqlStore, wrapPostgres, wrapSqlite } from "petrel-sdk/payout";
+  import { createNativeVerifier, FileStore } from "petrel-sdk/node";
+  import { type Charge, runPayoutLoop, SqlOutbox, SqlStore, wrapPostgres, wrapSqlite } from "petrel-sdk/payout";
   import { verifyReceipt } from "petrel-sdk/protocol";
   const client = new Client(parseNetwork(""));
   const saved = await client.encryptOnce(new FileStore("state"), "key", new Uint8Array(256));
@@ -25,7 +25,17 @@ const typedProgram = `
   await client.lookup(saved.id);
   const store = await SqlStore.open(Math.random() ? wrapSqlite(new DatabaseSync("")) : wrapPostgres(new Pool()));
   // @ts-expect-error The caller must choose whether proofs are checked.
-  await runPayoutLoop(client, store, {});`;
+  await runPayoutLoop(client, store, {});
+  const outbox = await SqlOutbox.open(wrapPostgres(new Pool()));
+  const charger = outbox.createCharger<Charge & { fee: number }>(async (query, charges) => {
+    await query("SELECT $1", [charges.map(({ fee }) => fee)]);
+    return new Map([[charges[0].account, new Error()]]);
+  });
+  await charger.addCharge({ networkId: "", id: "", account: "", fee: 1 });
+  // @ts-expect-error The rows of a statement are no refusals.
+  outbox.createCharger((query) => query("SELECT 1"));
+  await outbox.payDue((query, { outputs }) => query("SELECT $1", [outputs.map(({ payload }) => payload)]));
+  await runPayoutLoop(client, outbox, { verifyRound: createNativeVerifier() });`;
 
 test("the package works in an empty project", async (t) => {
   const cwd = await createTemporaryDirectory(t);
@@ -33,7 +43,10 @@ test("the package works in an empty project", async (t) => {
   await writeFile(join(cwd, "package.json"), '{"type": "module"}');
   await runCommand("npm", "pack", "--ignore-scripts", packageDirectory); // A rebuild would replace files that other tests are reading.
   const tarball = (await readdir(cwd)).find((name) => name.endsWith(".tgz"));
-  await runCommand("npm", "install", "--prefer-offline", "--no-audit", `./${tarball}`);
+  const [os, cpu] = [process.platform, process.arch];
+  await runCommand(join(repositoryDirectory, "scripts/build-npm-package"), dirname(petrelPath), os, cpu, "9.9.9", cwd);
+  const flags = ["--prefer-offline", "--no-audit", "--ignore-scripts"];
+  await runCommand("npm", "install", ...flags, `./${tarball}`, `./petrel-verifier-${os}-${cpu}-9.9.9.tgz`);
 
   async function startProjectNetwork(t) {
     const net = await startNetwork(t, 3);
@@ -81,7 +94,7 @@ test("the package works in an empty project", async (t) => {
   await t.test("examples/ledger.js pays or refunds each withdrawal once", async () => {
     const script = join(cwd, "ledger.js");
     await copyFile(join(packageDirectory, "examples/ledger.js"), script);
-    await runCommand("go", "test", "-C", repositoryDirectory, "./examples/ledger", "-script", script, "-withdrawals", "25", "-kill-delay-factor", "100");
+    await runCommand("go", "test", "-C", repositoryDirectory, "./examples/ledger", "-script", script, "-withdrawals", "50", "-kill-delay-factor", "100");
   });
 
   await t.test("the type declarations", async () => {

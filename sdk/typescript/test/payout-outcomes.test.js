@@ -4,7 +4,7 @@ import { setTimeout } from "node:timers/promises";
 import pg from "pg";
 import { abandonNetwork, SqlStore, wrapPostgres } from "../dist/payout/index.js";
 import { AuditError } from "../dist/verify/audit-error.js";
-import { recordSettlement, testOnEachDatabase } from "./support/ledger.js";
+import { recordSettlement, testOnEachDatabase, testOutboxOnEachDatabase } from "./support/ledger.js";
 import { createMirror, serveDirectory } from "./support/mirror.js";
 import { advanceClock, dropConnection, limitToPaths, startNetwork } from "./support/network.js";
 
@@ -161,17 +161,6 @@ const ledgerTests = {
     assert.deepEqual(await store.getOutcome(trial), { status: "expired", round: 0 });
   },
 
-  async "a slow input list of a round of release 0.3.0 is recorded"({ net, store, database, ...ledger }) {
-    const paid = ledger.createCharge("paid", 1);
-    await paid.submit();
-    const checkpoint = { version: 1, sequence: 1, network_id: paid.networkId, header: await net.publishRound() };
-    await database.runTransaction((query) => query("INSERT INTO petrel_checkpoint VALUES (1, $1)", [JSON.stringify(checkpoint)]));
-    await net.publishRound();
-    net.setFault(limitToPaths(/rounds\/1\/inputs/, ({ forward }) => setTimeout(5200).then(() => forward())));
-    await ledger.runWorker(2);
-    assert.deepEqual(await store.getOutcome(paid), { status: "published", round: 1 });
-  },
-
   async "an uncharged input that release 0.3.0 has paid neither expires nor is refunded"({ net, store, database, ...ledger }) {
     const [paid, unsent, chargedLater] = [ledger.createCharge("paid", 1), ledger.createCharge("unsent", 1), ledger.createCharge("charged later", 2)];
     await paid.submit();
@@ -196,6 +185,19 @@ const ledgerTests = {
     const outcomes = await Promise.all([paid, unsent, chargedLater].map((charge) => store.getOutcome(charge)));
     assert.deepEqual(outcomes, [{ status: "published", round: 1 }, { status: "expired", round: 0 }, { status: "published", round: 2 }]);
     await ledger.expectEntries([], [], ["charged later"]);
+  },
+};
+
+const slowTests = {
+  async "a slow input list of a round of release 0.3.0 is recorded"({ net, store, database, ...ledger }) {
+    const paid = ledger.createCharge("paid", 1);
+    await paid.submit();
+    const checkpoint = { version: 1, sequence: 1, network_id: paid.networkId, header: await net.publishRound() };
+    await database.runTransaction((query) => query("INSERT INTO petrel_checkpoint VALUES (1, $1)", [JSON.stringify(checkpoint)]));
+    await net.publishRound();
+    net.setFault(limitToPaths(/rounds\/1\/inputs/, ({ forward }) => setTimeout(5200).then(() => forward())));
+    await ledger.runWorker(2);
+    assert.deepEqual(await store.getOutcome(paid), { status: "published", round: 1 });
   },
 };
 
@@ -273,4 +275,5 @@ const postgresTests = {
   },
 };
 
-testOnEachDatabase("outcomes", ledgerTests, postgresTests);
+testOnEachDatabase("outcomes", { ...ledgerTests, ...slowTests }, postgresTests);
+testOutboxOnEachDatabase("outcomes with an outbox", ledgerTests);

@@ -1,6 +1,6 @@
 import assert from "node:assert/strict";
 import { abandonNetwork, runPayoutLoop, SqlStore } from "../dist/payout/index.js";
-import { addEntry, recordSettlement, testOnEachDatabase } from "./support/ledger.js";
+import { addEntry, recordSettlement, testOnEachDatabase, testOutboxOnEachDatabase } from "./support/ledger.js";
 import { dropConnection, limitToPaths, startNetwork } from "./support/network.js";
 
 const connectionLost = new Error("connection lost");
@@ -30,6 +30,7 @@ const ledgerTests = {
       await assert.rejects(ledger.runWorker(round, { target: rolledBack }), connectionLost);
       await assert.rejects(ledger.runWorker(round, { intercept: (commit) => commit().then(() => Promise.reject(connectionLost)) }), connectionLost);
     }
+    if (ledger.store.staging) await net.publishRound().then(() => ledger.runWorker(3)); // An outbox refunds after the round's commit.
     await ledger.expectEntries(["a"], ["b"]);
   },
 
@@ -120,3 +121,4 @@ const postgresTests = {
 };
 
 testOnEachDatabase("the payout loop", ledgerTests, postgresTests);
+testOutboxOnEachDatabase("the payout loop with an outbox", ledgerTests, postgresTests);

@@ -1,5 +1,5 @@
 // Follows headers and outputs across rounds and successor networks.
-import { check, type Configuration, type Header, headerSchema, type Hex, type Network, verifyHeader, ZERO_HASH } from "../protocol/index.js";
+import { check, type Configuration, type Header, headerSchema, type Hex, type Network, type SubmissionId, verifyHeader, ZERO_HASH } from "../protocol/index.js";
 import { int, quoteText } from "../protocol/json.js";
 import type { RequestOptions } from "./abort.js";
 import { ForkError, UntrustedIssuerError } from "./errors.js";
@@ -24,6 +24,23 @@ export interface PublishedRound {
   outputs: Output[];
 }
 
+/**
+ * The number of rows in each RoundRange of a round but the last. It is part of the payout
+ * store's format, because the workers of both SDKs can stage one round at the same time.
+ */
+export const RANGE_SIZE = 1000;
+
+/** A part of a round's two lists, which match its header. Each list is sorted on its own. */
+export interface RoundRange {
+  firstIndex: number;
+  inputIds: SubmissionId[];
+  /** 256 bytes for each input. */
+  payloads: Uint8Array;
+}
+
+/** What a RoundVerifier uses of a Client. */
+export type VerifierSource = Pick<RoundSource, "network" | "configuration" | "mirror" | "reportRetry">;
+
 /** The methods of Client that following uses. */
 export interface RoundSource {
   readonly network: Network;
@@ -34,13 +51,19 @@ export interface RoundSource {
   waitForRound(round: number, options: RequestOptions): Promise<Header>;
   getOutputs(header: Header, options: RequestOptions): Promise<Output[]>;
   retryDuringOutage<T>(sendRequest: () => Promise<T>, options: RequestOptions): Promise<T>;
+  reportRetry?(error: Error): void;
 }
 
 /** Resolves once the transcript of `header` is verified. After a RequestError it is called again. Any other error ends the iteration. */
 export interface RoundVerifier {
-  (source: Pick<RoundSource, "network" | "configuration" | "mirror">, header: Header, options: RequestOptions): Promise<unknown>;
+  (source: VerifierSource, header: Header, options: RequestOptions): Promise<unknown>;
   /** The verifier has its own list of trusted issuers, which replaces the default of `trustedIssuers`. */
   readonly checksIssuers?: boolean;
+  /**
+   * Makes the same checks, and meanwhile yields the round's ranges in order.
+   * They are verified only once the iteration has ended without an error.
+   */
+  streamRanges?(source: VerifierSource, header: Header, options: RequestOptions): AsyncGenerator<RoundRange, void>;
 }
 
 export interface FollowOptions<Cursor = string> extends RequestOptions {

@@ -1,4 +1,5 @@
 // "petrel-sdk/node": the parts of the client that need Node.js.
 export { CheckpointFile } from "./checkpoint-file.js";
 export { FileStore } from "./filestore.js";
+export { createNativeVerifier, type NativeVerifierOptions } from "./native-verifier.js";
 export { ThreadedIssuer } from "./threaded-issuer.js";

@@ -3,7 +3,12 @@ import { checkHeaderLink } from "../client/follow.js";
 import { AMENDMENT_DELAY, checkRange, type Configuration, getCutoffTime, type Header, type Hex, ZERO_HASH } from "../protocol/index.js";
 import { PayoutError } from "./errors.js";
 
-const CHECKPOINT_VERSION = 1;
+const FIRST_CHECKPOINT_VERSION = 1;
+/**
+ * A checkpoint gets this version with its first staged round, and keeps it. Workers of release 0.4.0
+ * refuse it. They would refund the paid charges that `recordInputs` has not reached.
+ */
+export const STAGED_CHECKPOINT_VERSION = 2;
 
 /** Says which rounds a store has consumed. Store it as JSON, which has the same form in the Go package. */
 export interface Checkpoint {
@@ -50,8 +55,8 @@ export interface Closure {
 
 /** Returns `stored` after checking its version, or else the checkpoint before the first commit. */
 export function restoreCheckpoint(stored: Checkpoint | undefined): Checkpoint {
-  if (stored) checkRange("the checkpoint's version", stored.version, 1, CHECKPOINT_VERSION);
-  return stored ?? { version: CHECKPOINT_VERSION, sequence: 0 };
+  if (stored) checkRange("the checkpoint's version", stored.version, 1, STAGED_CHECKPOINT_VERSION);
+  return stored ?? { version: FIRST_CHECKPOINT_VERSION, sequence: 0 };
 }
 
 /** Returns the last consumed round of a network that is not closed, or 0. */

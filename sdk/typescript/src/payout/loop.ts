@@ -1,5 +1,5 @@
 // Pays each published withdrawal once, and refunds each other one once. Both follow from one chain of headers, whose end is stored with them.
-import { type RequestOptions, waitForTimeout } from "../client/abort.js";
+import type { RequestOptions } from "../client/abort.js";
 import type { Client } from "../client/client.js";
 import { ForkError, SuccessorError } from "../client/errors.js";
 import { describeUntrustedIssuer, parseTrustedIssuers } from "../client/trusted-issuers.js";
@@ -9,12 +9,10 @@ import { PayoutError } from "./errors.js";
 import type { PayoutOptions } from "./options.js";
 import { guardAgainstRollback } from "./rollback.js";
 import { fetchRound, settleRound } from "./round.js";
-import { type Charge, CommitConflict, createClosingSettlement, type PayoutStore, type Settlement, tryCommit } from "./store.js";
+import { canStageNextRound, MAX_EXPIRY_COUNT, recordInputs, waitIfBusy } from "./staging.js";
+import { type Charge, classifyCharges, CommitConflict, createClosingSettlement, type PayoutStore, type Settlement, tryCommit } from "./store.js";
 import { checkNotBeforeStart, type EarlierRounds, excludeEarlierInputs, searchUnreadRounds, UncheckedCharges } from "./unread.js";
 import { backfillRounds } from "./unrecorded.js";
-
-/** The wait after `store_busy`, which can come without any wait. */
-const BUSY_RETRY_DELAY_MS = 100;
 
 /**
  * Commits a settlement to `store` for each round after its checkpoint. It waits out operator failures, continues on successor networks,
@@ -25,7 +23,7 @@ const BUSY_RETRY_DELAY_MS = 100;
 export async function runPayoutLoop(client: Client, store: PayoutStore, options: PayoutOptions): Promise<void> {
   check(
     typeof options?.verifyRound === "function" || options?.verifyRound === "signatures-only",
-    'verifyRound is required: pass createRoundVerifier() of "petrel-sdk/verify" to check the proofs, or "signatures-only" to skip them',
+    'verifyRound is required: pass createNativeVerifier() of "petrel-sdk/node" to check the proofs, or "signatures-only" to skip them',
   );
   const after = options.after && headerSchema.parse(options.after, "after");
   const trustedIssuers = options.trustedIssuers ?? (options.allowAnyIssuer ? undefined : client.network.issuers);
@@ -39,9 +37,12 @@ export async function runPayoutLoop(client: Client, store: PayoutStore, options:
     if (networkId === undefined) return;
     if (!checkpoint.network_id) checkpoint = startNetwork(checkpoint, networkId);
     if (!(await recordStart(client, store, stored, checkpoint, options))) continue;
+    if (networkId === client.network.network_id) options.metrics?.setPosition(client.network, checkpoint);
+    await recordInputs(client, store, options); // An earlier worker can have ended after the commit of a staged round.
     const source = await client.retryDuringOutage(() => findRecordedNetwork(client, networkId, options), options);
     if (!stored.network_id && !checkpoint.header) await source.retryDuringOutage(() => checkNotBeforeStart(source, stored, options), options);
     const isSuccessor = networkId !== client.network.network_id;
+    options.metrics?.setPosition(source.network, checkpoint);
     await followNetwork(source, store, checkpoint, trustedKeys, isSuccessor ? { ...options, skipRounds: [], payUnchargedRounds: [], payPrunedRounds: [], setAsideRounds: [] } : options);
   }
 }
@@ -58,13 +59,6 @@ async function recordStart(client: Client, store: PayoutStore, stored: Checkpoin
     if (restoreCheckpoint(current).sequence !== stored.sequence) throw new CommitConflict();
     return { outputs: [], published: [], expired: [], otherPublications: [], closesNetwork: false, checkpoint: { ...stored, started_after } };
   }).catch((error: unknown) => waitIfBusy(client, error, signal).then(() => false));
-}
-
-/** Rethrows any error but `store_busy`. */
-async function waitIfBusy(client: Client, error: unknown, signal: AbortSignal | undefined): Promise<void> {
-  if (!(error instanceof PayoutError && error.code === "store_busy")) throw error;
-  client.reportRetry(error);
-  await waitForTimeout(BUSY_RETRY_DELAY_MS, signal);
 }
 
 /** The checkpoint shows that the network exists, so operators that deny its handover are only an outage. */
@@ -86,8 +80,8 @@ async function followNetwork(source: Client, store: PayoutStore, start: Checkpoi
   }
   let previous = start;
   const earlierRounds: EarlierRounds = new Map();
-  /** Commits the result of `settle`, and reports whether the loop can go on from it in this network. */
-  async function commitSettlement(settle: (pending: Charge[]) => Settlement): Promise<boolean> {
+  /** Commits the result of `settle`. Reports false if the loop must start again from the stored checkpoint. */
+  async function commitSettlement(settle: (pending: Charge[]) => Settlement, maxChargeCount?: number): Promise<boolean> {
     let settlement!: Settlement;
     let charges: Charge[] = [];
     for (;;) {
@@ -101,30 +95,60 @@ async function followNetwork(source: Client, store: PayoutStore, start: Checkpoi
           }
           charges = pending;
           return (settlement = excludeEarlierInputs(settle(pending), previous, earlierRounds, options.allowEarlierInputs));
-        });
-        if (!isCommitted || settlement.closesNetwork) return false;
+        }, maxChargeCount);
+        if (!isCommitted) return false;
         previous = settlement.checkpoint;
         reportUnreachableCharge(source, previous, charges);
         return true;
       } catch (error) {
+        if (error instanceof PayoutError && error.code === "ranges_lost") {
+          source.reportRetry(error);
+          return false;
+        }
         if (error instanceof UncheckedCharges && previous.header) await searchUnreadRounds(source, previous.header, error.ids, earlierRounds, options);
         else await waitIfBusy(source, error, options.signal);
       }
     }
+  }
+  /** Refunds the charges that the checkpoint has decided. It follows recordInputs, and reports as commitSettlement. */
+  async function expireCharges(): Promise<boolean> {
+    let expiredCount = MAX_EXPIRY_COUNT;
+    const settle = (pending: Charge[]): Settlement => {
+      const charges = classifyCharges(pending, previous);
+      expiredCount = charges.expired.length;
+      return { outputs: [], ...charges, otherPublications: [], closesNetwork: false, checkpoint: previous };
+    };
+    let isCurrent = true;
+    while (isCurrent && expiredCount >= MAX_EXPIRY_COUNT) isCurrent = await commitSettlement(settle, MAX_EXPIRY_COUNT);
+    return isCurrent;
   }
   if (start.header && isLastRound(source.configuration, start.header.round)) {
     const checkpoint = appendRound({ ...start, header: undefined }, start.header, source); // Only the option `after` can be such a header.
     await commitSettlement((pending) => createClosingSettlement(pending, checkpoint));
     return;
   }
-  for (;;) {
+  // An earlier worker can have ended before the refunds of a staged round.
+  let isCurrent = start.header && canStageNextRound(store, start) ? await expireCharges() : true;
+  while (isCurrent) {
     const header = await waitForRound(getLastRound(previous, network.network_id) + 1);
     const checkpoint = appendRound(previous, header, source);
     const refusal = trustedKeys && header.input_count > 0 && describeUntrustedIssuer(network, source.configuration, header.round, trustedKeys);
     if (refusal) throw new PayoutError("untrusted_issuer", refusal);
-    const round = await fetchRound(source, header, options);
+    const closesNetwork = checkpoint.network_id !== network.network_id; // That settlement must see every pending charge.
+    const staging = canStageNextRound(store, previous) && !closesNetwork ? store.staging : undefined;
+    const round = await fetchRound(source, header, staging, options);
     const backfill = await backfillRounds(source, checkpoint, options);
-    if (!(await commitSettlement((pending) => settleRound({ ...round, backfill: backfill.publications }, backfill.checkpoint, pending, options)))) return;
+    const settle = (pending: Charge[]): Settlement =>
+      settleRound({ ...round, backfill: backfill.publications }, backfill.checkpoint, pending, options);
+    const isCommitted = await commitSettlement(settle, round.isStaged ? 0 : undefined);
+    if (!isCommitted) return;
+    options.metrics?.recordSettlement(network, header);
+    if (round.isStaged) {
+      await recordInputs(source, store, options);
+      isCurrent = await expireCharges();
+    }
+    if (isCurrent) await options.onSettlement?.(structuredClone(header));
+    if (closesNetwork) return;
   }
 }
 

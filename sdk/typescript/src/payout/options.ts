@@ -1,10 +1,12 @@
 import type { RequestOptions } from "../client/abort.js";
 import type { RoundVerifier } from "../client/follow.js";
 import type { Header, Hex } from "../protocol/index.js";
+import type { PayoutMetrics } from "./metrics.js";
 
 export interface PayoutOptions extends RequestOptions {
   /**
-   * `createRoundVerifier()` of "petrel-sdk/verify" checks every proof of a round before it is paid.
+   * `createNativeVerifier()` of "petrel-sdk/node" checks every proof of a round before it is paid.
+   * So does the much slower `createRoundVerifier()` of "petrel-sdk/verify".
    * With "signatures-only", a quorum of stolen identity keys can replace the outputs with their own.
    */
   verifyRound: RoundVerifier | "signatures-only";
@@ -29,7 +31,14 @@ export interface PayoutOptions extends RequestOptions {
   payPrunedRounds?: readonly number[];
   /**
    * Rounds with a payload that the wallet's function refuses. SqlStore pays the other outputs, and keeps
-   * each refused one in the table petrel_refused_outputs. No settlement ever pays or refunds it.
+   * each refused one in the table petrel_refused_outputs. No settlement ever pays or refunds it. SqlOutbox needs no such list.
    */
   setAsideRounds?: readonly number[];
+  /**
+   * Is called after each round that this worker has committed, once the round's payments, refunds and
+   * outcomes are all stored. It misses the round if the worker ends before that. Its error ends the loop.
+   */
+  onSettlement?: (header: Header) => unknown;
+  /** Receives the worker's progress. */
+  metrics?: PayoutMetrics;
 }

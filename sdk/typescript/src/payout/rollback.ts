@@ -42,6 +42,7 @@ export function guardAgainstRollback(store: PayoutStore, copy = createMemoryCopy
     if (checkpoint.sequence > ((await copy.loadCheckpoint())?.sequence ?? -1)) await copy.saveCheckpoint(checkpoint);
   }
   return {
+    staging: store.staging,
     async loadCheckpoint() {
       const seen = await copy.loadCheckpoint();
       const stored = await store.loadCheckpoint();
@@ -49,7 +50,7 @@ export function guardAgainstRollback(store: PayoutStore, copy = createMemoryCopy
       await saveLatest(stored);
       return stored;
     },
-    async commit(settle) {
+    async commit(settle, maxChargeCount) {
       let seen = await copy.loadCheckpoint();
       let next: Checkpoint | undefined;
       try {
@@ -59,7 +60,7 @@ export function guardAgainstRollback(store: PayoutStore, copy = createMemoryCopy
           const settlement = settle(stored, pending);
           next = settlement.checkpoint;
           return settlement;
-        });
+        }, maxChargeCount);
         seen = next;
       } finally {
         await saveLatest(seen); // A repeated abandonNetwork takes its refusal for a success.

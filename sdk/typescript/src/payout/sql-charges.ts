@@ -1,76 +1,114 @@
-// The statements on petrel_charges and petrel_withdrawals.
+// Adds a group of charges in one transaction.
 import type { SubmissionReference } from "../client/client.js";
-import type { SqlQuery } from "./sql-database.js";
-import type { Charge, Publication } from "./store.js";
+import { check, parseSubmissionId } from "../protocol/index.js";
+import { hex32 } from "../protocol/json.js";
+import { describeUnreachableNetwork } from "./checkpoint.js";
+import { PayoutError } from "./errors.js";
+import { deleteCharges, getId, insertCharges, readCharges, waitForStandby } from "./sql-charge-rows.js";
+import type { SqlDatabase, SqlQuery } from "./sql-database.js";
+import { throwAsBusy } from "./sql-faults.js";
+import { createExpiryError, findLabelRefusal } from "./sql-outcome.js";
+import { createPurgedError, readPurgedLabels } from "./sql-purge.js";
+import { forceSqliteSync, readCheckpoint, type Transaction } from "./sql-statements.js";
+import { claimWithdrawalKeys, releaseWithdrawalKeys } from "./sql-withdrawal-keys.js";
+import type { Charge } from "./store.js";
 
-/** The number of charges in one statement. */
-const UPDATE_BATCH_SIZE = 1000;
+/** The errors of the refused charges, by account. */
+export type Refusals = Map<string, Error>;
 
-/** The state of a submission by the rounds that the store has consumed. */
-export interface Outcome {
-  /** `unknown` is a submission that has no charge but can still get one. `published` and `expired` are final. */
-  status: "unknown" | "pending" | "published" | "expired";
-  /** The round that published the submission, or 0. */
-  round: number;
+/**
+ * Debits the accounts of `charges`, which are distinct, best with one statement. It returns an error for each account
+ * that it has left unchanged, such as for insufficient funds. It must act only through `query`. If it throws,
+ * it is called again with each half of the charges, so that the error reaches only the caller whose charge causes it.
+ */
+export type DebitAccounts<C extends Charge = Charge> =
+  (query: SqlQuery, charges: C[]) => Promise<Refusals | undefined> | Promise<void>;
+
+/** IDs are compared as text, so only the canonical form may be stored. */
+export function parseReference({ networkId, id }: SubmissionReference): SubmissionReference {
+  return { networkId: hex32.parse(networkId, "networkId"), id: parseSubmissionId(id) };
 }
 
-export async function listPendingCharges(query: SqlQuery): Promise<Charge[]> {
-  const rows = await query("SELECT submission_id, network_id, account FROM petrel_charges WHERE status = 'pending'");
-  return rows.map((row) => ({ networkId: row.network_id, id: row.submission_id, account: row.account }) as Charge);
+/** Returns a copy in canonical form, which keeps any other member. */
+export function parseCharge<C extends Charge>(charge: C): C {
+  const withdrawalKey = parseText(charge.withdrawalKey ?? "", "withdrawalKey");
+  return { ...charge, ...parseReference(charge), account: parseText(charge.account, "account"), withdrawalKey };
 }
 
-/** Reports whether the charge is new. It waits for any other transaction that has inserted the same submission. */
-export async function insertCharge(query: SqlQuery, { networkId, id, account }: Charge): Promise<boolean> {
-  return (await query("INSERT INTO petrel_charges VALUES ($1, $2, $3, 'pending', 0) ON CONFLICT DO NOTHING RETURNING account", [id, networkId, account])).length > 0;
+/** The drivers store a lone surrogate as U+FFFD, so the text would come back changed. */
+function parseText(text: string, name: string): string {
+  check(typeof text === "string" && !/\p{Surrogate}/u.test(text), `${name} must be a string without lone surrogates`);
+  return text;
 }
 
-export async function deleteCharge(query: SqlQuery, { id }: SubmissionReference): Promise<void> {
-  await query("DELETE FROM petrel_charges WHERE submission_id = $1", [id]);
+/**
+ * Records and debits those charges that are new and acceptable. Their accounts must be distinct, and so must their
+ * submissions. The commit makes the refusals durable too. `onBegin` is called once the transaction has its lock.
+ */
+export function commitCharges<C extends Charge>(
+  database: SqlDatabase, charges: C[], debit: DebitAccounts<C>, onBegin?: () => void,
+): Promise<Refusals> {
+  const { dialect } = database;
+  return database.runTransaction(async (query) => {
+    if (dialect.lockStatements) await query(dialect.lockStatements.chargesShared).catch(throwAsBusy);
+    onBegin?.();
+    const tx = { query, dialect };
+    const refusals: Refusals = new Map();
+    // The rows precede the read of the checkpoint, so that getOutcome waits for this transaction.
+    const insertedIds = await insertCharges(tx, charges);
+    const inserted = charges.filter(({ id }) => insertedIds.has(id));
+    await checkRepeatedCharges(tx, charges.filter(({ id }) => !insertedIds.has(id)), refusals);
+    if (inserted.length === 0) return refusals;
+    await checkLabels(tx, inserted, refusals);
+    await claimWithdrawalKeys(tx, inserted, refusals);
+    await debitCharges(query, inserted.filter(({ account }) => !refusals.has(account)), debit, refusals);
+    const refused = inserted.filter(({ account }) => refusals.has(account));
+    if (refused.length > 0) await deleteCharges(tx, refused.map(getId));
+    await releaseWithdrawalKeys(tx, refused);
+    return refusals;
+  });
 }
 
-export async function readCharge(query: SqlQuery, { id }: SubmissionReference): Promise<{ account?: string; outcome: Outcome }> {
-  const [row = { status: "unknown", round: 0 }] = await query("SELECT account, status, round FROM petrel_charges WHERE submission_id = $1", [id]);
-  return { account: row.account as string | undefined, outcome: { status: row.status as Outcome["status"], round: Number(row.round) } };
-}
-
-/** Assigns `withdrawalKey` to the submission `id`, or describes the unexpired submission that has it. */
-export async function claimWithdrawalKey(query: SqlQuery, { id, account, withdrawalKey }: Charge): Promise<string | undefined> {
-  if (!withdrawalKey) return undefined;
-  const [{ submission_id: holderId }] = await query(
-    "INSERT INTO petrel_withdrawals VALUES ($1, $2, $3) ON CONFLICT (account, withdrawal_key) DO UPDATE SET account = excluded.account RETURNING submission_id",
-    [account, withdrawalKey, id],
-  );
-  if (holderId === id) return undefined;
-  const [holder] = await query("SELECT status FROM petrel_charges WHERE submission_id = $1 AND status <> 'expired'", [holderId as string]);
-  if (holder) return `${holderId} is ${holder.status}`;
-  await query("UPDATE petrel_withdrawals SET submission_id = $1 WHERE account = $2 AND withdrawal_key = $3", [id, account, withdrawalKey]);
-  return undefined;
-}
-
-export async function writeOutcome(query: SqlQuery, charges: Charge[], { status, round }: Outcome): Promise<void> {
-  for (let start = 0; start < charges.length; start += UPDATE_BATCH_SIZE) {
-    const ids = charges.slice(start, start + UPDATE_BATCH_SIZE).map(({ id }) => id);
-    await query(`UPDATE petrel_charges SET status = $1, round = $2 WHERE submission_id IN (${ids.map((_, index) => `$${index + 3}`).join()})`, [status, round, ...ids]);
+async function checkRepeatedCharges(tx: Transaction, charges: Charge[], refusals: Refusals): Promise<void> {
+  if (charges.length === 0) return;
+  await (tx.dialect.lockStatements ? waitForStandby(tx) : forceSqliteSync(tx.query));
+  const storedById = await readCharges(tx, charges.map(getId));
+  for (const { id, account } of charges) {
+    const stored = storedById.get(id);
+    if (!stored) refusals.set(account, createPurgedError()); // A purge has deleted the row since the insertion.
+    else if (stored.status === "expired") refusals.set(account, createExpiryError());
+    else if (stored.account !== account) {
+      refusals.set(account, new PayoutError("other_account", "the submission belongs to another account"));
+    }
   }
 }
 
-/** Gives a submission without a charge a row with an empty account. */
-export async function writePublications(query: SqlQuery, publications: Publication[]): Promise<void> {
-  for (let start = 0; start < publications.length; start += UPDATE_BATCH_SIZE) {
-    const batch = publications.slice(start, start + UPDATE_BATCH_SIZE);
-    const rows = batch.map((_, index) => `($${3 * index + 1}, $${3 * index + 2}, '', 'published', $${3 * index + 3})`);
-    await query(
-      `INSERT INTO petrel_charges VALUES ${rows.join()} ON CONFLICT (submission_id) DO UPDATE SET status = excluded.status, round = excluded.round WHERE petrel_charges.status = 'pending'`,
-      batch.flatMap(({ id, networkId, round }) => [id, networkId, round]),
-    );
+/** Refuses the new charges that no later settlement can publish. */
+async function checkLabels({ query }: Transaction, charges: Charge[], refusals: Refusals): Promise<void> {
+  const [checkpoint, now] = [await readCheckpoint(query), Date.now()];
+  for (const charge of charges) {
+    const finding = describeUnreachableNetwork(checkpoint, charge.networkId, now);
+    const refusal = findLabelRefusal(checkpoint, charge) ?? (finding && new PayoutError("wrong_network", finding));
+    if (refusal) refusals.set(charge.account, refusal);
   }
+  const late = charges.filter(({ account }) => (refusals.get(account) as PayoutError | undefined)?.code === "expired");
+  if (late.length === 0) return;
+  const purgedLabels = await readPurgedLabels(query);
+  for (const charge of late) if (purgedLabels.isPurged(charge)) refusals.set(charge.account, createPurgedError());
 }
 
-/** Leaves a charge that was added meanwhile pending, so that a later settlement refunds it. */
-export async function writeSkippedInputs(query: SqlQuery, inputs: SubmissionReference[]): Promise<void> {
-  for (let start = 0; start < inputs.length; start += UPDATE_BATCH_SIZE) {
-    const batch = inputs.slice(start, start + UPDATE_BATCH_SIZE);
-    const rows = batch.map((_, index) => `($${2 * index + 1}, $${2 * index + 2}, '', 'expired', 0)`);
-    await query(`INSERT INTO petrel_charges VALUES ${rows.join()} ON CONFLICT DO NOTHING`, batch.flatMap(({ id, networkId }) => [id, networkId]));
+/** A refusal that it misread would release a signature without a debit, so any other result is an error. */
+async function debitCharges<C extends Charge>(
+  query: SqlQuery, charges: C[], debit: DebitAccounts<C>, refusals: Refusals,
+): Promise<void> {
+  if (charges.length === 0) return;
+  const result = await debit(query, charges.map((charge) => ({ ...charge })));
+  if (result === undefined) return;
+  check(result instanceof Map, "debit must resolve to undefined, or to a Map from each refused account to its Error");
+  const accounts = new Set(charges.map(({ account }) => account));
+  for (const [account, refusal] of result) {
+    check(accounts.has(account), "a key of the Map of debit is not the account of one of its charges");
+    check(refusal instanceof Error, "a value of the Map of debit is not an Error");
+    refusals.set(account, refusal);
   }
 }

@@ -1,6 +1,8 @@
 // Transactions on SQLite and PostgreSQL. No driver is imported: the caller passes its own connection.
+import { POSTGRESQL, type SqlDialect, SQLITE } from "./sql-dialect.js";
 
-export type SqlValue = string | number | bigint | Uint8Array | null;
+/** Only PostgreSQL takes an array. */
+export type SqlValue = string | number | bigint | Uint8Array | null | readonly SqlValue[];
 export type SqlRow = Record<string, unknown>;
 
 /** Runs one statement of a transaction, with `values` for $1, $2 and so on, and returns its rows. After a failed statement, it runs only ROLLBACK TO. */
@@ -10,8 +12,7 @@ export type SqlQuery = (statement: string, values?: SqlValue[]) => Promise<SqlRo
 export interface SqlDatabase {
   /** Commits the statements of `update` unless it throws or one of them fails. */
   runTransaction<T>(update: (query: SqlQuery) => Promise<T>): Promise<T>;
-  /** Absent in SQLite, whose transactions never overlap. `charges` follows `checkpoint`, and excludes `chargesShared`. */
-  lockStatements?: Record<"schema" | "checkpoint" | "chargesShared" | "charges", string>;
+  readonly dialect: SqlDialect;
 }
 
 const SAVEPOINT_ROLLBACK_PATTERN = /^(\s|--[^\n]*\n|\/\*[^*]*\*+([^/*][^*]*\*+)*\/)*ROLLBACK\s+((TRANSACTION|WORK)\s+)?TO\s/i;
@@ -59,14 +60,9 @@ export async function runGuarded<T>(execute: SqlQuery, update: (query: SqlQuery)
   return result;
 }
 
-/** Reports whether `error`, or its cause, has a SQLSTATE of PostgreSQL that matches `pattern`. */
-export function hasSqlState(error: unknown, pattern: RegExp): error is Error {
-  return error instanceof Error && (pattern.test(String((error as { code?: unknown }).code)) || hasSqlState(error.cause, pattern));
-}
-
 interface SqliteConnection {
   exec(statements: string): unknown;
-  prepare(statement: string): { all(values: Record<string, SqlValue>): SqlRow[] };
+  prepare(statement: string): { all(values: Record<string, unknown>): SqlRow[] };
 }
 
 /** Polls for the write lock. SQLite's own wait blocks the event loop, which another connection of this process may need to release the lock. */
@@ -108,6 +104,7 @@ export function wrapSqlite(connection: SqliteConnection): SqlDatabase {
   }
   let lastTransaction: Promise<unknown> = Promise.resolve();
   return {
+    dialect: SQLITE,
     runTransaction(update) {
       const transaction = lastTransaction.then(() => runExclusively(update));
       lastTransaction = transaction.catch(ignoreError);
@@ -145,12 +142,7 @@ const BEGIN_POSTGRES_TRANSACTION = `BEGIN ISOLATION LEVEL READ COMMITTED; SELECT
 export function wrapPostgres(pool: PostgresPool): SqlDatabase {
   pool.on("error", ignoreError); // The pool has dropped the idle connection that failed. Without a listener, the event ends the process.
   return {
-    lockStatements: {
-      schema: "SELECT pg_advisory_xact_lock(hashtext('petrel_checkpoint'))",
-      checkpoint: "LOCK TABLE petrel_checkpoint IN EXCLUSIVE MODE",
-      chargesShared: "LOCK TABLE petrel_charges IN ROW EXCLUSIVE MODE",
-      charges: "LOCK TABLE petrel_charges IN EXCLUSIVE MODE",
-    },
+    dialect: POSTGRESQL,
     async runTransaction(update) {
       const connection = await pool.connect();
       connection.on("error", ignoreError); // A lost connection also fails the next query.

@@ -1,38 +1,21 @@
 // Finds the outputs that the wallet's function refuses, in the rounds of the option `setAsideRounds`.
 import { bytesToHex } from "@noble/hashes/utils.js";
 import type { Output } from "../client/follow.js";
-import { hasSqlState, runGuarded, type SqlDatabase, type SqlQuery } from "./sql-database.js";
+import { runGuarded, type SqlQuery } from "./sql-database.js";
+import { formatRefusal, isInterruption, isServerFault } from "./sql-faults.js";
+import type { Transaction } from "./sql-statements.js";
 import { cloneSettlement, type Settlement } from "./store.js";
 
-/** The SQLSTATE classes of lost connections, conflicts, exhausted resources, locks, cancellations, I/O errors and damaged data. */
-const SERVER_FAULT_PATTERN = /^(08|40|53|55|57|58|XX)\w{3}$/;
-/** SQLITE_BUSY, LOCKED, NOMEM, READONLY, INTERRUPT, IOERR, CORRUPT, FULL and CANTOPEN. Some leave the transaction open. */
-const SQLITE_FAULT_CODES = [5, 6, 7, 8, 9, 10, 11, 13, 14];
-/** The codes with which Node.js and its fetch report a timeout or a failed connection. */
-const CONNECTION_FAULT_PATTERN = /^(ECONN\w+|ETIMEDOUT|EPIPE|E(HOST|NET)(UNREACH|DOWN)|ENOTFOUND|EAI_AGAIN|UND_ERR_(SOCKET|\w+_TIMEOUT))$/;
-/** The package "pg" reports its timeouts and lost connections without a code. */
-const PG_FAULT_PATTERN = /^(Query read timeout|Connection terminated|timeout exceeded when trying to connect|timeout expired|Client .* is not queryable)/;
 /** Reads only the tables with a deferred foreign key. */
 const LIST_SQLITE_DEFERRED_VIOLATIONS = `SELECT tables.name FROM sqlite_master AS tables CROSS JOIN pragma_foreign_key_check(tables.name)
   WHERE tables.type = 'table' AND tables.sql LIKE '%INITIALLY%DEFERRED%' AND (SELECT foreign_keys FROM pragma_foreign_keys)`;
-
-/** Reports whether `error`, or its cause, is a timeout, a cancellation or a failed connection on the wallet's side. */
-function isInterruption(error: unknown): boolean {
-  if (!(error instanceof Error)) return false;
-  const hasFaultCode = CONNECTION_FAULT_PATTERN.test(String((error as { code?: unknown }).code));
-  return PG_FAULT_PATTERN.test(error.message) || hasFaultCode || ["TimeoutError", "AbortError"].includes(error.name) || isInterruption(error.cause);
-}
-
-function isSqliteFault(error: unknown): boolean {
-  return error instanceof Error && (SQLITE_FAULT_CODES.includes(((error as { errcode?: number }).errcode ?? 0) & 0xff) || isSqliteFault(error.cause));
-}
 
 /** Ends a search without the charges, because the result of the wallet's function depends on them. */
 class ChargesNeeded extends Error {}
 
 /** Returns `settlement` without the outputs that `apply` refuses, and adds those to petrel_refused_outputs. */
 export async function setAsideRefusedOutputs(
-  { lockStatements }: SqlDatabase, query: SqlQuery, settlement: Settlement, apply: (query: SqlQuery, settlement: Settlement) => Promise<unknown>,
+  { query, dialect: { lockStatements } }: Transaction, settlement: Settlement, apply: (query: SqlQuery, settlement: Settlement) => Promise<unknown>,
 ): Promise<Settlement> {
   // These checks would otherwise fail only the commit. In SQLite, rows from a time without enforcement do not.
   const countDeferredViolations = async (): Promise<number> => (await query(lockStatements ? "SET CONSTRAINTS ALL IMMEDIATE" : LIST_SQLITE_DEFERRED_VIOLATIONS)).length;
@@ -49,7 +32,7 @@ export async function setAsideRefusedOutputs(
       await runGuarded(query, (probeQuery) => apply(probeQuery, cloneSettlement(probed)));
       if (shouldCheckDeferred && (await countDeferredViolations()) > earlierCount) throw new Error("a deferred FOREIGN KEY constraint failed");
     } catch (error) {
-      if (hasSqlState(error, SERVER_FAULT_PATTERN) || isSqliteFault(error) || isInterruption(error)) throw error;
+      if (isServerFault(error) || isInterruption(error)) throw error;
       refusal = { error };
     }
     await query("ROLLBACK TO petrel_probe");
@@ -70,8 +53,7 @@ export async function setAsideRefusedOutputs(
     const confirmed = omitsCharges ? await probeOutputs(accepted.concat(candidates)) : refusal;
     if (!confirmed) throw new ChargesNeeded();
     const [{ id, round, index, payload }] = candidates;
-    const text = String(confirmed.error).replaceAll("\0", "\ufffd"); // It can quote the payload.
-    await query("INSERT INTO petrel_refused_outputs VALUES ($1, $2, $3, $4, $5)", [id.split(":")[0], round, index, bytesToHex(payload), text]);
+    await query("INSERT INTO petrel_refused_outputs VALUES ($1, $2, $3, $4, $5)", [id.split(":")[0], round, index, bytesToHex(payload), formatRefusal(confirmed.error)]);
     return [];
   }
   /** Searches without the charges, which keeps the probes small. If a probe with the charges contradicts that search, it undoes it and repeats it with them. */

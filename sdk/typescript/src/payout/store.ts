@@ -1,5 +1,5 @@
 import type { SubmissionReference } from "../client/client.js";
-import type { Output } from "../client/follow.js";
+import type { Output, RoundRange } from "../client/follow.js";
 import { getLabel, type Header, type SubmissionId } from "../protocol/index.js";
 import { type Checkpoint, isLabelDecided } from "./checkpoint.js";
 
@@ -21,8 +21,10 @@ export interface Publication extends SubmissionReference {
 
 /** The content of one transaction. */
 export interface Settlement {
-  /** The header of the consumed round. It is absent if abandonNetwork made the settlement, or if it only records the option `after`, or closes a network whose last round that is. */
+  /** The header of the consumed round. It is absent if abandonNetwork made the settlement, or if it only records the option `after`, closes a network whose last round that is, or follows a staged round. */
   header?: Header;
+  /** The staged ranges of `header` replace `outputs` and `published`. Only a store with `staging` receives it. */
+  isStaged?: boolean;
   /** The payloads to pay. Equal payloads are separate withdrawals. */
   outputs: Output[];
   /** The charges whose submissions are the round's inputs. */
@@ -62,8 +64,27 @@ export interface PayoutStore {
    * Runs one durable transaction. It calls `settle`, makes the payments and refunds of the result, and stores its checkpoint
    * and the status of its charges. It rethrows any error of `settle`, and then stores nothing. The transaction must not overlap
    * another commit. If the settlement has `closesNetwork` set, it must not overlap one that adds a charge either.
+   *
+   * Only a store with `staging` receives `maxChargeCount`. It then passes at most that many pending charges: those
+   * that the stored checkpoint's round has decided and, if there is room, one of another network.
    */
-  commit(settle: Settle): Promise<void>;
+  commit(settle: Settle, maxChargeCount?: number): Promise<void>;
+  /** Lets the loop settle a round with transactions of bounded size. SqlOutbox has it. */
+  readonly staging?: Staging;
+}
+
+/**
+ * The loop calls `stageRange` during a round's verification, commits the round, calls `recordInputs`, and commits
+ * the refunds. Each commit must first do what `recordInputs` has left, because no paid charge may expire.
+ */
+export interface Staging {
+  /**
+   * Stores a range, which has no effect until a settlement of `header` with `isStaged` is committed.
+   * Returns the inputs that have no pending charge. It is called concurrently, and can be repeated.
+   */
+  stageRange(header: Header, range: RoundRange): Promise<SubmissionId[]>;
+  /** Marks the pending charges among the inputs of the committed ranges as published. */
+  recordInputs(): Promise<void>;
 }
 
 export function classifyCharges(pending: Charge[], checkpoint: Checkpoint, inputIds = new Set<SubmissionId>()): Pick<Settlement, "published" | "expired"> {
@@ -88,9 +109,9 @@ export function cloneSettlement({ outputs, published, expired, otherPublications
 export class CommitConflict extends Error {}
 
 /** Reports whether the store has committed. */
-export async function tryCommit(store: PayoutStore, settle: Settle): Promise<boolean> {
+export async function tryCommit(store: PayoutStore, settle: Settle, maxChargeCount?: number): Promise<boolean> {
   try {
-    await store.commit((stored, pending) => cloneSettlement(settle(stored, pending)));
+    await store.commit((stored, pending) => cloneSettlement(settle(stored, pending)), maxChargeCount);
     return true;
   } catch (error) {
     if (error instanceof CommitConflict) return false;

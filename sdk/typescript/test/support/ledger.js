@@ -1,7 +1,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import pg from "pg";
-import { runPayoutLoop, SqlStore, wrapPostgres, wrapSqlite } from "../../dist/payout/index.js";
+import { runPayoutLoop, SqlOutbox, SqlStore, wrapPostgres, wrapSqlite } from "../../dist/payout/index.js";
 import { decodePayload, startNetwork } from "./network.js";
 import { postgresSkipReason, startPostgres } from "./postgres.js";
 
@@ -14,10 +14,13 @@ export async function recordSettlement(query, { outputs, expired }) {
   for (const { account } of expired) await addEntry(query, `refund ${account}`);
 }
 
+export const recordPayments = (query, { outputs, refunds }) => recordSettlement(query, { outputs, expired: refunds });
+
 /** A wallet that writes one row for each debit, payment and refund. A withdrawal's name is both its account and its payload. */
-async function openLedger(t, database) {
+async function openLedger(t, database, hasOutbox) {
   await database.runTransaction((query) => query("CREATE TABLE entries (entry TEXT)"));
-  const [store, net] = await Promise.all([SqlStore.open(database, recordSettlement), startNetwork(t, 3), SqlStore.open(database)]);
+  const opening = hasOutbox ? SqlOutbox.open(database) : SqlStore.open(database, recordSettlement);
+  const [store, net] = await Promise.all([opening, startNetwork(t, 3), SqlStore.open(database)]);
   const ledger = {
     t, database, store, net,
     createCharge(account, label, source = net) {
@@ -28,7 +31,7 @@ async function openLedger(t, database) {
     debitAccount: (charge) => store.addCharge(charge, (query) => addEntry(query, `debit ${charge.account}`)).then(() => charge),
     chargeWithdrawal: (...parameters) => ledger.debitAccount(ledger.createCharge(...parameters)),
     sendWithdrawal: async (...parameters) => (await ledger.chargeWithdrawal(...parameters)).submit(),
-    /** Runs a worker until the checkpoint has `sequence`. `intercept` wraps each commit. */
+    /** Runs a worker until the checkpoint has `sequence`, and pays the outbox. `intercept` wraps each commit but those after a staged round. */
     async runWorker(sequence, { intercept = (commit) => commit(), target = store, client = net.createClient(), ...options } = {}) {
       const controller = new AbortController();
       const loadCheckpoint = async () => {
@@ -36,13 +39,19 @@ async function openLedger(t, database) {
         if (checkpoint?.sequence >= sequence) controller.abort();
         return checkpoint;
       };
-      const commit = (settle) => intercept(() => target.commit(settle)).then(loadCheckpoint);
-      await runPayoutLoop(client, { loadCheckpoint, commit }, { verifyRound: "signatures-only", signal: controller.signal, ...options }).catch((error) => {
+      // A staged round has the limit 0. The worker then stops only after the commit of its refunds.
+      const commit = (settle, maxChargeCount) => {
+        const commitTarget = () => target.commit(settle, maxChargeCount);
+        return (maxChargeCount > 0 ? commitTarget() : intercept(commitTarget)).then(() => maxChargeCount === 0 || loadCheckpoint());
+      };
+      await runPayoutLoop(client, { loadCheckpoint, commit, staging: target.staging }, { verifyRound: "signatures-only", signal: controller.signal, ...options }).catch((error) => {
         if (error !== controller.signal.reason) throw error;
       });
+      await store.payDue?.(recordPayments);
     },
     /** Requires one debit for each name, and one payment or refund, except for `pending` ones. */
     async expectEntries(paid, refunded, pending = []) {
+      await store.payDue?.(recordPayments);
       const rows = await database.runTransaction((query) => query("SELECT entry FROM entries"));
       const expected = Object.entries({ debit: [...paid, ...refunded, ...pending], pay: paid, refund: refunded }).flatMap(([kind, names]) => names.map((name) => `${kind} ${name}`));
       assert.deepEqual(rows.map(({ entry }) => entry).sort(), expected.sort());
@@ -52,23 +61,28 @@ async function openLedger(t, database) {
 }
 
 /** Runs each test with the ledger of an empty database, and with its SQLite connection or PostgreSQL pool. */
-export function testOnEachDatabase(title, ledgerTests, postgresTests = {}, sqliteTests = {}) {
+export function testOnEachDatabase(title, ledgerTests, postgresTests = {}, sqliteTests = {}, { hasOutbox = false } = {}) {
   test(`${title} on SQLite`, { skip: sqliteSkipReason }, async (t) => {
     for (const [name, runTest] of Object.entries({ ...ledgerTests, ...sqliteTests })) {
       const connection = new sqlite.DatabaseSync(":memory:");
-      await t.test(name, async (t) => runTest(await openLedger(t, wrapSqlite(connection)), connection));
+      await t.test(name, async (t) => runTest(await openLedger(t, wrapSqlite(connection), hasOutbox), connection));
     }
   });
 
   test(`${title} on PostgreSQL`, { skip: postgresSkipReason }, async (t) => {
-    const server = await startPostgres(t);
+    const { options: server } = await startPostgres(t);
     for (const [index, [name, runTest]] of Object.entries({ ...ledgerTests, ...postgresTests }).entries()) {
       await t.test(name, async (t) => {
         const pool = new pg.Pool({ ...server, options: `-c search_path=ledger${index} -c default_transaction_isolation=serializable` });
         t.after(() => pool.end());
         await pool.query(`CREATE SCHEMA ledger${index}`);
-        await runTest(await openLedger(t, wrapPostgres(pool)), pool);
+        await runTest(await openLedger(t, wrapPostgres(pool), hasOutbox), pool);
       });
     }
   });
+}
+
+/** Like testOnEachDatabase, with a SqlOutbox as the ledger's store. */
+export function testOutboxOnEachDatabase(title, ledgerTests, postgresTests = {}, sqliteTests = {}) {
+  testOnEachDatabase(title, ledgerTests, postgresTests, sqliteTests, { hasOutbox: true });
 }

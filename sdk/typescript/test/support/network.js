@@ -136,6 +136,14 @@ async function openNetwork(t, { file, issuerKeyText }) {
       nextRound++;
       return sendCommand({ action: "publishRound", networkId, amendments });
     },
+    /** Like publishRound, but until removeForgery every operator serves the true lists with a false shuffle proof. */
+    publishForgedRound() {
+      nextRound++;
+      return sendCommand({ action: "publishRound", networkId, isForged: true });
+    },
+    removeForgery: () => sendCommand({ action: "removeForgery", networkId }),
+    /** Adds `count` submissions with random payloads to the next round, and returns their IDs. */
+    addSubmissions: (count, label = nextRound) => sendCommand({ action: "addSubmissions", networkId, count, label }),
     /** Makes the status of `operators` show a clock that differs from this machine's by `offsetMs`. */
     setClockOffset(offsetMs, operators = indexes) {
       for (const operator of operators) proxies[operator - 1].clockOffsetMs = offsetMs;

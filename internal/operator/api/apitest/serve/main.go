@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"log"
 	"os"
+	"slices"
 	"testing"
 
 	"petrel.example/petrel/internal/crypto/cryptotest"
@@ -22,6 +23,9 @@ type request struct {
 	Amendments    []protocol.Amendment
 	Header        protocol.Header
 	Submission    []byte
+	Label         uint64
+	Count         int
+	IsForged      bool
 }
 
 func (r request) setOperatorNames(proposal *protocol.NetworkProposal) {
@@ -65,7 +69,20 @@ func main() {
 			}
 			response = addCluster(successor)
 		case "publishRound":
-			response = cluster.PublishRound(r.Amendments...).Header
+			transcript := cluster.PublishRound(r.Amendments...)
+			if response = transcript.Header; r.IsForged {
+				cluster.SetFaults(apitest.Faults{Transcript: cluster.ForgeShuffle(transcript)})
+			}
+		case "removeForgery":
+			cluster.SetFaults(apitest.Faults{})
+		case "addSubmissions":
+			var ids []protocol.SubmissionID
+			for batch := range slices.Chunk(cluster.GenerateSubmissions(r.Label, r.Count), 1000) {
+				for _, receipt := range cluster.AddSubmissions(batch) {
+					ids = append(ids, receipt.SubmissionID)
+				}
+			}
+			response = ids
 		case "signHeader":
 			response = cluster.SignHeader(r.Header)
 		case "signReceipt":

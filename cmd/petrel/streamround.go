@@ -1,0 +1,126 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"encoding/binary"
+	"encoding/json"
+	"io"
+	"slices"
+	"sync"
+
+	"github.com/spf13/cobra"
+
+	"petrel.example/petrel/client"
+	"petrel.example/petrel/client/payout"
+	"petrel.example/petrel/client/transcript"
+	"petrel.example/petrel/client/wire"
+	"petrel.example/petrel/internal/failover"
+	"petrel.example/petrel/protocol"
+)
+
+// streamVersion names the request and the messages. sdk/typescript/src/node/native-verifier.ts is the other side.
+const streamVersion = 1
+
+// streamRequest is the JSON document on standard input. Its sender checks the header chain and the issuers.
+type streamRequest struct {
+	Version    int                   `json:"version"`
+	Network    json.RawMessage       `json:"network"`
+	Amendments wire.Amendments       `json:"amendments"` // They can change the operators' addresses.
+	Header     protocol.SignedHeader `json:"header"`
+	Mirror     string                `json:"mirror"`
+}
+
+// streamFailure is the last message after a failure.
+type streamFailure struct {
+	Type string `json:"type"`
+	failureLine
+	HasAbsentOperator bool `json:"has_absent_operator"`
+}
+
+func newStreamRoundCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:    "stream-round",
+		Short:  "Verify one round for createNativeVerifier of the TypeScript package",
+		Hidden: true,
+		Args:   cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			var request streamRequest
+			if err := json.NewDecoder(command.InOrStdin()).Decode(&request); err != nil {
+				return newUsageError("the request on standard input: %w", err)
+			} else if request.Version != streamVersion {
+				return newUsageError("the request has version %d, expected %d: use the petrel-sdk of this release",
+					request.Version, streamVersion)
+			}
+			ctx, cancel := context.WithCancel(command.Context())
+			go func() {
+				defer cancel()
+				io.Copy(io.Discard, command.InOrStdin()) // The input ends with the parent process.
+			}()
+			return streamRound(ctx, command, request)
+		},
+	}
+}
+
+// streamRound makes one attempt. The caller retries an outage, because it also follows the operators' addresses.
+func streamRound(ctx context.Context, command *cobra.Command, request streamRequest) error {
+	network, err := protocol.ParseNetwork(request.Network)
+	if err != nil {
+		return markUsageError(err)
+	}
+	stream := &roundStream{output: command.OutOrStdout(), header: request.Header.Header}
+	petrel := client.New(network, client.Options{Mirror: request.Mirror, AllowAnyIssuer: true, OnRetry: func(err error) {
+		stream.writeMessage(map[string]any{"type": "warning", "message": err.Error()}, nil) // The verdict fails too.
+	}})
+	if err := cmp.Or(petrel.AdoptAmendments(&request.Amendments), petrel.VerifyHeader(request.Header)); err != nil {
+		return markUsageError(err)
+	}
+	if err = petrel.ScanVerifiedRound(ctx, stream.header, stream.writeRanges); err == nil {
+		return stream.writeMessage(map[string]any{"type": "valid", "header_hash": stream.header.Hash()}, nil)
+	}
+	failure := streamFailure{"failure", describeFailure(command, err), failover.HasAbsentOperator(err)}
+	switch {
+	case petrel.IsOutage(err):
+		failure.Class = "outage"
+	case petrel.IsPruned(err):
+		failure.Class = "pruned"
+	case failure.Class == "unavailable":
+		failure.Class = "local"
+	}
+	return cmp.Or(stream.writeMessage(failure, nil), err)
+}
+
+// roundStream writes the messages of one round.
+type roundStream struct {
+	header    protocol.Header
+	nextIndex int // A scan that follows an interrupted one continues here. Its lists have the same Merkle roots.
+	mutex     sync.Mutex
+	output    io.Writer
+}
+
+func (s *roundStream) writeRanges(ctx context.Context, lists transcript.Lists) error {
+	for ; s.nextIndex < s.header.InputCount; s.nextIndex += payout.RangeSize {
+		inputIDs, payloads, err := lists.ReadRange(s.nextIndex, min(payout.RangeSize, s.header.InputCount-s.nextIndex))
+		if err := cmp.Or(ctx.Err(), err); err != nil {
+			return err
+		}
+		message := map[string]any{"type": "range", "first_index": s.nextIndex, "input_ids": inputIDs}
+		if err := s.writeMessage(message, payloads); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// writeMessage writes the sizes of the JSON text and of payloads, each in four big-endian bytes, and then both.
+func (s *roundStream) writeMessage(message any, payloads []byte) error {
+	text, err := json.Marshal(message)
+	if err != nil {
+		return err
+	}
+	prefix := binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(nil, uint32(len(text))), uint32(len(payloads)))
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	_, err = s.output.Write(slices.Concat(prefix, text, payloads))
+	return err
+}

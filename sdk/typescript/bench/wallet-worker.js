@@ -1,0 +1,20 @@
+// The payout worker of `tools/walletbench --worker typescript`, which sets the three variables. Run `npm run build` first.
+import { readFileSync } from "node:fs";
+import pg from "pg";
+import { Client, parseNetwork } from "../dist/index.js";
+import { createNativeVerifier } from "../dist/node/index.js";
+import { runPayoutLoop, SqlOutbox, wrapPostgres } from "../dist/payout/index.js";
+
+const { PETREL_NETWORK, PETREL_EXECUTABLE, DATABASE_URL } = process.env;
+const client = new Client(parseNetwork(readFileSync(PETREL_NETWORK, "utf8")), { onRetry: console.error });
+const store = await SqlOutbox.open(wrapPostgres(new pg.Pool({ connectionString: DATABASE_URL })));
+
+function creditAccounts(query, { outputs, refunds }) {
+  const recipients = outputs.map(({ payload }) => Buffer.from(payload.buffer).toString("hex", 0, 20));
+  return query("INSERT INTO entries SELECT unnest($1::text[]), 1", [recipients.concat(refunds.map(({ account }) => account))]);
+}
+
+await Promise.all([
+  runPayoutLoop(client, store, { verifyRound: createNativeVerifier({ executable: PETREL_EXECUTABLE }) }),
+  store.runPayments(creditAccounts, { onError: console.error }),
+]);

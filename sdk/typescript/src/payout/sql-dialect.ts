@@ -1,0 +1,48 @@
+// What differs between SQLite and PostgreSQL. The Go package sends the same statements.
+
+/** A list is the JSON array $1, so that no statement's text depends on its length. */
+export interface SqlDialect {
+  /** The number of transactions that one task of the store keeps open. */
+  concurrency: number;
+  /** Follows a column, and compares it with a list of strings. */
+  isListed: string;
+  /** A table with the column `value`, for a list of arrays. */
+  listedRows: string;
+  /** Returns the expression for the element at `index` of a row of `listedRows`, which encodeText has made. */
+  formatTextColumn(index: number): string;
+  /** Ends a SELECT. */
+  skipLockedRows: string;
+  /**
+   * Absent in SQLite, whose transactions never overlap.
+   * `charges` follows `checkpoint`, and excludes `chargesShared`.
+   */
+  lockStatements?: Record<"schema" | "checkpoint" | "chargesShared" | "charges", string>;
+  /**
+   * Starts a transaction without statements of the wallet. A burst outdates the planner's
+   * statistics, and it would then scan a whole table for each range.
+   */
+  beginBulkUpdate?: string;
+}
+
+export const SQLITE: SqlDialect = {
+  concurrency: 1,
+  isListed: "IN (SELECT value FROM json_each($1))",
+  listedRows: "json_each($1)",
+  formatTextColumn: (index) => `CAST(unhex(value->>${index}) AS TEXT)`,
+  skipLockedRows: "",
+};
+
+export const POSTGRESQL: SqlDialect = {
+  concurrency: 4,
+  isListed: "= ANY(ARRAY(SELECT json_array_elements_text($1::text::json)))",
+  listedRows: "jsonb_array_elements($1::text::jsonb)",
+  formatTextColumn: (index) => `convert_from(decode(value->>${index}, 'hex'), 'UTF8')`,
+  skipLockedRows: "FOR UPDATE SKIP LOCKED",
+  lockStatements: {
+    schema: "SELECT pg_advisory_xact_lock(hashtext('petrel_checkpoint'))",
+    checkpoint: "LOCK TABLE petrel_checkpoint IN EXCLUSIVE MODE",
+    chargesShared: "LOCK TABLE petrel_charges IN ROW EXCLUSIVE MODE",
+    charges: "LOCK TABLE petrel_charges IN EXCLUSIVE MODE",
+  },
+  beginBulkUpdate: "SELECT set_config('enable_seqscan', 'off', true), set_config('jit', 'off', true)",
+};
