@@ -79,7 +79,8 @@ one that closes a network, the first after `After`, and the first after a round 
 A range: `DELETE FROM petrel_outbox_ranges WHERE (round, header_hash, first_index) = (SELECT round, header_hash, first_index FROM petrel_outbox_ranges WHERE is_committed = 1 ORDER BY 1, 2, 3 LIMIT 1 SKIP) RETURNING …`, then the wallet's function, then the commit.
 Single payments: the same with up to 1,000 rows of `petrel_outbox` that have `due_at <= now`, ordered by `attempt_count, due_at`.
 
-A fault that the database reports, such as a deadlock or a full disk, changes nothing and is tried again. Any other failure, of the function or of the commit, is a refusal. That includes a timeout, which one recipient can cause:
+Any failure of the function or of the commit is a refusal. The first version retried the database's own faults instead, as the callback's search does. But a lock timeout on one recipient's row
+then failed the first range again and again, and held up all later ones.
 
 | Refused | Next step, in a new transaction |
 |---|---|

@@ -12,6 +12,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/prometheus/client_golang/prometheus"
 
 	"petrel.example/petrel/client"
@@ -109,7 +110,7 @@ func testRefusedPayloadsStopNoOtherPayment(t *testing.T, l *testLedger) {
 			case 0:
 				return errors.New("malformed \x00\xff")
 			case 5:
-				return context.DeadlineExceeded
+				return &pgconn.PgError{Code: "55P03", Message: "lock timeout on the recipient's row"}
 			case 2, 3:
 				_, insertErr := tx.Exec("INSERT INTO spent VALUES (1)")
 				err = errors.Join(err, insertErr)

@@ -96,7 +96,8 @@ func (p payer) pollOutbox(ctx context.Context, payAll func(context.Context) erro
 }
 
 // payBatch passes the result of take, which deletes rows of the outbox, to p.pay in the same transaction.
-// refusal is a failure that a payment can have caused. Treating any failure as one loses nothing.
+// refusal is any failure of p.pay or of the commit. One recipient can cause even a timeout or a lock conflict,
+// and taking an outage for a refusal loses nothing.
 func (p payer) payBatch(ctx context.Context, take func(*sql.Tx) (Payments, error)) (isTaken bool, refusal, err error) {
 	err = p.runLocked(ctx, "", func(tx *sql.Tx) error {
 		payments, err := take(tx)
@@ -106,7 +107,7 @@ func (p payer) payBatch(ctx context.Context, take func(*sql.Tx) (Payments, error
 		isTaken = true
 		return p.pay(ctx, tx, payments)
 	})
-	if isTaken && ctx.Err() == nil && !isServerFault(err) {
+	if isTaken && ctx.Err() == nil {
 		return true, err, nil
 	}
 	return isTaken, nil, err
