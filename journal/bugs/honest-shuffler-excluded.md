@@ -21,7 +21,7 @@ With resumption in the model, none of 40 seeds excludes anybody.
 **Fixed: blame for others' bytes,** in [the entry on private copies](stale-private-copy.md), and **a late heartbeat after false accusations,** in [its own entry](false-complaints-test-flaky.md).
 
 **Open: a pause.** An operator that is silent for 1.5 s, or for 0.4 s in a large round, is still left out of that round. Until it returns, a pause looks exactly like a crash. Any timeout only moves that limit, and
-delays every round with a real crash by as much, so we tried no longer one. Every chain still has five shufflers.
+delays every round with a real crash by as much, so we tried no longer one. Every chain still has five shufflers. Rounds of several hundred thousand rows now [wait up to 6 s](../large-round-waits.md).
 
 **Open: the bound.** The 175 s are unchanged, and still assume the reference cluster. The burst on 25 operators that once excluded two of them has not been run again.
 
