@@ -71,8 +71,32 @@ listener, which has no authentication, and works only while the operator runs.
 - The directories of `cluster init --hosts` are copies, so every operator found its data lost. A marker that excuses one copy would also excuse a second,
   and so the first start takes `--trust-data`.
 
+## Cost on one small machine
+
+`petrel demo` ran with nine operators on three cores, which other jobs also used (load average 50 to 190). The variants alternated, three times each. The
+CPU time is that of the whole command, with all its processes.
+
+| Rows | Variant | Cutoff to publication, s | CPU, s | Shuffles |
+|---|---|---|---|---|
+| 2,000 | 0.4.0 | 3.5, 3.5, 3.8 | 25, 25, 28 | 9, 9, 9 |
+| 2,000 | In-process worker | 4.1, 4.2, 4.2 | 28, 29, 27 | 9, 9, 9 |
+| 2,000 | `--workers 2` | 10.0, 9.0, 6.9 | 51, 49, 36 | 9, 9, 9 |
+| 21,000 | 0.4.0 | 11.5, 18.0, 20.3 | 83, 105, 115 | 9, 9, 9 |
+| 21,000 | In-process worker | 12.0, 15.7, 16.3 | 80, 105, 98 | 9, 6, 9 |
+| 21,000 | `--workers 2` | 41.4, 41.0, 44.1 | 183, 191, 202 | 7, 9, 9 |
+
+This measures overhead only, since 27 processes gain no core. A coordinator used about 0.1 of a core for as long as it ran, and a worker without a range 0.02,
+spread over the scheduler, ticks, samples and pings. Mixing has a lower priority, so it got what was left. In one round of 21,000 rows among four operators,
+which is the least size for two ranges, each pool of two used 6.4 and 6.5 CPU seconds, and each single process 4.4 and 4.0. The in-process worker was slower than 0.4.0 in every small
+run. That was not profiled, and the build had many other changes.
+
+Four operators with 3, 2, 2 and 0 workers then ran eight rounds of 32,000 rows. In each, a random worker was killed or paused for 7 s, from 2 s before the
+cutoff to 6 s after. All 256,000 receipts were honoured, and the transcripts that each pool served verified. Seven rounds lacked that worker's operator, and none lacked
+another. They took 7.0 to 16.0 s.
+
 ## Not built
 
 - A removed worker's endpoint certificate stays valid, as does its knowledge of the key share. Only a new network or a new key ends either.
 - Two builds without a recorded commit count as one release.
+- A worker whose disk has failed stays in the layout, and so fails its operator's jobs until it is stopped.
 - Weights follow cores, not measured speed, and the pool's largest round ignores the coordinator's own memory.
