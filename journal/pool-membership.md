@@ -98,5 +98,5 @@ another. They took 7.0 to 16.0 s.
 
 - A removed worker's endpoint certificate stays valid, as does its knowledge of the key share. Only a new network or a new key ends either.
 - Two builds without a recorded commit count as one release.
-- A worker whose disk has failed stays in the layout, and so fails its operator's jobs until it is stopped.
+- Forming a layout does not test a worker's disk. One that cannot write its work files fails its operator's jobs.
 - Weights follow cores, not measured speed, and the pool's largest round ignores the coordinator's own memory.
