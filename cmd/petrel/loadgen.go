@@ -7,6 +7,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"os"
+	"runtime/debug"
 	"slices"
 	"text/tabwriter"
 	"time"
@@ -17,7 +18,11 @@ import (
 	"petrel.example/petrel/internal/tool/loadgen"
 )
 
-const maxEntriesSize = 1 << 20
+const (
+	maxEntriesSize = 1 << 20
+	// loadgenGCPercent is high because each collection scans the stacks of thousands of requests.
+	loadgenGCPercent = 400
+)
 
 func newLoadgenCommand() *cobra.Command {
 	command := &cobra.Command{
@@ -52,6 +57,7 @@ rates and a --summary file. Then pass all the files to "petrel loadgen check".`,
 	flags.Float64Var(&workload.BusyShare, "busy-share", workload.BusyShare, "fraction of the requests for the busy entries; the rest go to any operator")
 	flags.Float64Var(&workload.CopyShare, "copy-share", workload.CopyShare, "fraction of the requests that are also sent to a second entry")
 	flags.BoolVar(&workload.IsSingleAttempt, "single-attempt", false, "send each request to its entry once, without failover or retries")
+	flags.Float64Var(&workload.LookupRate, "lookup-rate", 0, "lookups a second beside the submissions, with their proofs checked")
 	flags.Uint64Var(&config.Seed, "seed", 0, "seed of the send times and entries (default: random)")
 	flags.DurationVar(&config.Timeout, "timeout", 5*time.Minute, "how long after the last cutoff to wait for publication")
 	entriesPath := flags.String("entries", "", "send submissions to the workers in `FILE`, such as the entries.json of cluster init")
@@ -78,6 +84,9 @@ rates and a --summary file. Then pass all the files to "petrel loadgen check".`,
 		}
 		if !flags.Changed("seed") {
 			config.Seed = rand.Uint64()
+		}
+		if os.Getenv("GOGC") == "" {
+			debug.SetGCPercent(loadgenGCPercent)
 		}
 		config.Progress = command.ErrOrStderr()
 		if *historyPath != "" {
@@ -184,19 +193,30 @@ func printLoadReport(command *cobra.Command, report loadgen.Report) error {
 		}
 		fmt.Fprintf(output, "%d\t%d\t%d\t%d\t%s\t%.0f ms\n", round.Round, round.InputCount, round.ShuffleCount, round.OperatorCount, delay, 1000*round.ReceiptLatency.P99Seconds)
 	}
-	fmt.Fprintf(output, "\nSubmissions: %d", report.SubmissionCount)
-	for _, outcome := range slices.Sorted(maps.Keys(report.Outcomes)) {
-		fmt.Fprintf(output, ", %q %d", outcome, report.Outcomes[outcome])
-	}
-	fmt.Fprintln(output, "\nTime to a receipt:", formatLatency(report.ReceiptLatency))
+	fmt.Fprintf(output, "\nSubmissions: %d%s\n", report.SubmissionCount, formatOutcomes(report.Outcomes))
+	fmt.Fprintln(output, "Time to a receipt:", formatLatency(report.ReceiptLatency))
 	if report.FailureLatency.Count > 0 {
 		fmt.Fprintln(output, "Time to a refusal or error:", formatLatency(report.FailureLatency))
+	}
+	if lookups := report.Lookups; lookups != nil {
+		fmt.Fprintf(output, "Lookups: %d%s\n", lookups.ProofLatency.Count+lookups.OtherLatency.Count, formatOutcomes(lookups.Outcomes))
+		fmt.Fprintln(output, "Time to a proof:", formatLatency(lookups.ProofLatency))
+		if lookups.OtherLatency.Count > 0 {
+			fmt.Fprintln(output, "Time to any other outcome of a lookup:", formatLatency(lookups.OtherLatency))
+		}
 	}
 	fmt.Fprintf(output, "Violations of P1 to P6: %d\n", report.ViolationCount)
 	for _, violation := range report.Violations {
 		fmt.Fprintf(output, "  %s: %s\n", violation.Promise, violation.Detail)
 	}
 	return output.Flush()
+}
+
+func formatOutcomes(counts map[string]int) (text string) {
+	for _, outcome := range slices.Sorted(maps.Keys(counts)) {
+		text += fmt.Sprintf(", %q %d", outcome, counts[outcome])
+	}
+	return text
 }
 
 func formatLatency(latency loadgen.Latency) string {

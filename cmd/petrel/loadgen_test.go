@@ -39,6 +39,36 @@ func TestTwoLoadGeneratorsOutliveTheBusyEntries(t *testing.T) {
 	}
 }
 
+func TestLookupsAndSummariesOfTwoGenerators(t *testing.T) {
+	t.Parallel()
+	cluster, s := startOperatorProcesses(t, 3, 4*time.Second)
+	// Round 1 and round 2 are published first, so that random IDs have proofs.
+	commandLine := fmt.Sprintf("loadgen KEY --first-round %d --burst-rate 20 --burst-duration 2s --cutoff-margin 2s --lookup-rate 100",
+		max(cluster.Network.OpenRound(time.Now()), 1)+2)
+	var histories, summaries []string
+	var generators []*backgroundProcess
+	for index := range 2 {
+		histories, summaries = append(histories, s.writeFile("")), append(summaries, s.writeFile(""))
+		arguments := s.listArguments(commandLine, "--history", histories[index], "--summary", summaries[index])
+		generators = append(generators, startProcess(t, arguments...))
+	}
+	for _, generator := range generators {
+		generator.WaitForExit(0)
+	}
+	output := s.runCommand("", "loadgen check --json", summaries...).expectExit(0)
+	if expected := s.runCommand("", "loadgen check --json", histories...).expectExit(0); output != expected {
+		t.Errorf("the summaries give %s, and the histories %s", output, expected)
+	}
+	var report loadgen.Report
+	if err := json.Unmarshal([]byte(output), &report); err != nil || report.SubmissionCount != 80 || report.Lookups == nil {
+		t.Fatalf("report %s and error %v, expected 80 submissions and lookups", output, err)
+	}
+	publishedCount, expiredCount := report.Lookups.Outcomes["published"], report.Lookups.Outcomes["expired"]
+	if publishedCount == 0 || expiredCount == 0 || report.Lookups.ProofLatency.Count != publishedCount+expiredCount {
+		t.Errorf("lookups %+v, expected proofs of both kinds", report.Lookups)
+	}
+}
+
 func TestSingleAttemptsDoNotFailOver(t *testing.T) {
 	t.Parallel()
 	cluster, s := startOperatorProcesses(t, 3, 4*time.Second)

@@ -220,6 +220,25 @@ func TestAnonymitySetIsCheckedByTheRulesOfItsLabel(t *testing.T) {
 	}
 }
 
+func TestFalseLookupsAreViolations(t *testing.T) {
+	s := newScenario()
+	for lookup, expectedCount := range map[LookupRecord]int{
+		{HasReceipt: true, Outcome: "published"}: 0,
+		{HasReceipt: true, Outcome: "pending"}:   0,
+		{HasReceipt: true, Outcome: "expired"}:   1,
+		{Outcome: "expired"}:                     0,
+		{Outcome: "published"}:                   1,
+		{Outcome: OutcomeInvalid}:                1,
+	} {
+		lookup.ID.Label = 1
+		text, _ := json.Marshal(line{Lookup: &lookup})
+		report := checkFiles(t, append(s.encodeFile(s.submissions), text...))
+		if report.ViolationCount != expectedCount || report.Lookups.Outcomes[lookup.Outcome] != 1 {
+			t.Errorf("violations %v and lookups %+v for %s", report.Violations, report.Lookups, text)
+		}
+	}
+}
+
 func TestInvalidHistoryIsRefused(t *testing.T) {
 	valid := string(newScenario().encodeFile(nil))
 	_, withoutRun, _ := strings.Cut(valid, "\n")

@@ -38,6 +38,8 @@ type balancer struct {
 // NewTransport returns a client transport that sends each operator's submissions to its entries in turn, over plain HTTP.
 func (e Entries) NewTransport(network *protocol.Network) http.RoundTripper {
 	b := &balancer{Transport: fetch.NewTransport(), workers: map[string][]string{}}
+	// The receipts of a batch free their connections together, and the next requests need them all again.
+	b.MaxIdleConnsPerHost = maxRunningRequests
 	for _, operator := range network.Operators {
 		if apiURL, err := url.Parse(operator.APIURL); err == nil {
 			b.workers[apiURL.Host] = e[operator.Index]

@@ -51,6 +51,10 @@ type findings struct {
 	CopyOutcomes     map[string]int       `json:"copy_outcomes,omitempty"`
 	LatenciesByLabel map[uint64]histogram `json:"latencies_by_label,omitempty"`
 	FailureLatencies histogram            `json:"failure_latencies,omitempty"`
+	LookupOutcomes   map[string]int       `json:"lookup_outcomes,omitempty"`
+	// LookupLatencies covers the lookups with a verified proof, and UnprovedLookupLatencies all others.
+	LookupLatencies         histogram `json:"lookup_latencies,omitempty"`
+	UnprovedLookupLatencies histogram `json:"unproved_lookup_latencies,omitempty"`
 	// UnconfirmedCounts has, by label, the receipts in no recorded round, if one of their two rounds is not recorded.
 	UnconfirmedCounts map[uint64]int `json:"unconfirmed_counts,omitempty"`
 	// Violations are those that concern the generator's own submissions.
@@ -88,6 +92,9 @@ func (f *findings) addFindings(added findings) {
 	addCounts(&f.Outcomes, added.Outcomes)
 	addCounts(&f.CopyOutcomes, added.CopyOutcomes)
 	addCounts(&f.FailureLatencies, added.FailureLatencies)
+	addCounts(&f.LookupOutcomes, added.LookupOutcomes)
+	addCounts(&f.LookupLatencies, added.LookupLatencies)
+	addCounts(&f.UnprovedLookupLatencies, added.UnprovedLookupLatencies)
 	addCounts(&f.UnconfirmedCounts, added.UnconfirmedCounts)
 	for label, addedLatencies := range added.LatenciesByLabel {
 		latencies := f.LatenciesByLabel[label]

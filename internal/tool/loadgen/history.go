@@ -50,6 +50,9 @@ func (h *History) addLine(added line) error {
 	if added.Request != nil {
 		h.AddRequest(*added.Request)
 	}
+	if added.Lookup != nil {
+		h.measured.addLookup(*added.Lookup)
+	}
 	if added.Publication != nil {
 		h.addPublication(*added.Publication)
 	}

@@ -82,6 +82,7 @@ type ContentsRecord struct {
 type line struct {
 	Run         *RunRecord         `json:"run,omitempty"`
 	Request     *RequestRecord     `json:"request,omitempty"`
+	Lookup      *LookupRecord      `json:"lookup,omitempty"`
 	Publication *PublicationRecord `json:"publication,omitempty"`
 	Contents    *ContentsRecord    `json:"contents,omitempty"`
 	// Amendments are all that the network has adopted, as checked against a header.

@@ -21,6 +21,7 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -91,6 +92,10 @@ type generator struct {
 	// roster and httpClient download the lists of rounds.
 	roster     *failover.Roster
 	httpClient *http.Client
+
+	lookupTargets lookupTargets
+	// publishedRound is the highest round that an operator has served.
+	publishedRound atomic.Uint64
 }
 
 // Run sends the load, waits for its publication and returns the history. Refusals
@@ -101,22 +106,20 @@ func Run(ctx context.Context, config Config) (*History, error) {
 	}
 	descriptors.GrowTable()
 	config.Progress = cmp.Or(config.Progress, io.Discard)
-	g := &generator{Config: config, clients: []*client.Client{client.New(config.Network, client.Options{})}}
-	g.history, g.httpClient = NewHistory(config.Network), fetch.NewHTTPClient(fetch.NewTransport())
+	transport := config.Entries.NewTransport(config.Network)
+	g := &generator{Config: config, httpClient: fetch.NewHTTPClient(transport)}
 	defer g.httpClient.CloseIdleConnections()
+	g.history, g.clients = NewHistory(config.Network), []*client.Client{client.New(config.Network, client.Options{Transport: transport})}
 	g.roster = failover.NewRoster(netview.New(config.Network), g.httpClient,
 		failover.Options{HedgeDelay: client.DefaultHedgeDelay, RetryTimeout: client.DefaultRetryTimeout})
 	if config.History != nil {
 		g.output = bufio.NewWriterSize(config.History, 1<<18)
 	}
 	for _, operator := range config.Network.Operators {
-		options := client.Options{PreferredEntries: []int{operator.Index}, Transport: config.Entries.NewTransport(config.Network)}
+		options := client.Options{PreferredEntries: []int{operator.Index}, Transport: transport}
 		g.clients = append(g.clients, client.New(config.Network, options))
 	}
 	err := g.runRounds(ctx)
-	for _, opened := range g.clients {
-		opened.Close()
-	}
 	if err = errors.Join(err, g.flush()); err != nil {
 		g.history.Close()
 		return nil, err
@@ -225,6 +228,8 @@ func (g *generator) sendRequest(ctx context.Context, record RequestRecord, prepa
 		outcome := OutcomeReceipt
 		if result.Err != nil {
 			outcome = cmp.Or(string(client.GetProblemCode(result.Err)), OutcomeNoResponse)
+		} else if g.Workload.LookupRate > 0 {
+			g.lookupTargets.addID(result.ID)
 		}
 		record.Submissions = append(record.Submissions, SubmissionRecord{result.ID, prepared[i].payloadHash, outcome})
 	}

@@ -26,6 +26,7 @@ func (g *generator) watchOperator(ctx context.Context, operator int) {
 			continue
 		}
 		g.recordLine(line{Publication: &PublicationRecord{operator, round.Header, round.Shufflers, round.PublishedAt, time.Now()}})
+		g.notePublication(number)
 		number++
 	}
 }
@@ -39,8 +40,19 @@ type sentLoad struct {
 // collectResults records the contents of each loaded round once it is published,
 // and those of the round after lastRound if a receipt depends on it.
 func (g *generator) collectResults(ctx context.Context, loads <-chan sentLoad, lastRound uint64) error {
+	var lookups sync.WaitGroup
+	defer lookups.Wait()
+	lookupContext, stopLookups := context.WithCancel(ctx)
+	defer stopLookups()
+	if g.Workload.LookupRate > 0 {
+		lookups.Go(func() { g.sendLookups(ctx, lookupContext) })
+	}
 	for load := range loads {
 		g.waitForOperators(ctx, load.label, g.Network.Quorum(), g.Network.Cutoff(lastRound).Add(g.Timeout))
+		if load.label == lastRound { // The last download and the check wait, so that they do not delay the lookups.
+			time.AfterFunc(g.Workload.BurstDuration, stopLookups)
+			lookups.Wait()
+		}
 		if err := g.recordContents(ctx, load.label); err != nil {
 			return err
 		}

@@ -19,6 +19,16 @@ type Report struct {
 	ViolationCount int           `json:"violation_count"`
 	// Violations lists the first few violations of each promise.
 	Violations []Violation `json:"violations"`
+	// Lookups is nil if none was sent.
+	Lookups *LookupReport `json:"lookups,omitempty"`
+}
+
+// LookupReport describes the lookups of a history.
+type LookupReport struct {
+	Outcomes map[string]int `json:"outcomes"`
+	// ProofLatency covers the lookups with a verified proof, and OtherLatency all others.
+	ProofLatency Latency `json:"proof_latency"`
+	OtherLatency Latency `json:"other_latency"`
 }
 
 // RoundReport describes one round.
@@ -45,6 +55,10 @@ func (c *checker) buildReport() Report {
 		SubmissionCount: c.SubmissionCount, Outcomes: c.Outcomes, CopyOutcomes: c.CopyOutcomes,
 		ReceiptLatency: receiptLatencies.summarizeLatency(), FailureLatency: c.FailureLatencies.summarizeLatency(),
 		ViolationCount: c.Violations.Count, Violations: append([]Violation{}, c.Violations.Listed...),
+	}
+	if len(c.LookupOutcomes) > 0 {
+		report.Lookups = &LookupReport{c.LookupOutcomes, c.LookupLatencies.summarizeLatency(),
+			c.UnprovedLookupLatencies.summarizeLatency()}
 	}
 	for _, round := range c.rounds {
 		delays := c.listPublicationDelays(round)

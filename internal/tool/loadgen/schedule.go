@@ -14,6 +14,8 @@ import (
 // MaxBatchSize is the most submissions that package client sends in one request.
 const MaxBatchSize = 512
 
+const maxLookupRate = 1_000_000
+
 // Workload is the load that one generator sends in each round.
 type Workload struct {
 	// BaseRate is the number of submissions a second before the burst.
@@ -35,6 +37,9 @@ type Workload struct {
 	// IsSingleAttempt sends each request to its entry once, without failover, hedging or
 	// retries, so that the offered rate stays as given under overload.
 	IsSingleAttempt bool
+	// LookupRate is the number of lookups a second, from the opening of the first round until
+	// BurstDuration after the publication of the last. They are spread over the entries like requests.
+	LookupRate float64
 }
 
 // NewDefaultWorkload returns 60,000 submissions in the last 20 seconds of each
@@ -50,12 +55,14 @@ func NewDefaultWorkload() Workload {
 func (w Workload) Validate(network *protocol.Network) error {
 	isFraction := func(value float64) bool { return value >= 0 && value <= 1 }
 	switch {
-	case !(w.BaseRate >= 0 && w.BurstRate >= 0) || w.BurstDuration < 0 || w.CutoffMargin < 0:
+	case !(w.BaseRate >= 0 && w.BurstRate >= 0 && w.LookupRate >= 0) || w.BurstDuration < 0 || w.CutoffMargin < 0:
 		return errors.New("rates and durations must not be negative")
 	case w.BurstDuration > network.RoundDuration-w.CutoffMargin:
 		return fmt.Errorf("burst duration %v plus cutoff margin %v exceeds the round duration %v", w.BurstDuration, w.CutoffMargin, network.RoundDuration)
 	case !(w.BaseRate*network.RoundDuration.Seconds()+w.BurstRate*w.BurstDuration.Seconds() <= protocol.MaxRoundSizeLimit):
 		return fmt.Errorf("the rates exceed %d submissions a round", protocol.MaxRoundSizeLimit)
+	case w.LookupRate > maxLookupRate:
+		return fmt.Errorf("lookup rate %v exceeds %d", w.LookupRate, maxLookupRate)
 	case w.BatchSize < 1 || w.BatchSize > MaxBatchSize:
 		return fmt.Errorf("batch size %d is outside 1 to %d", w.BatchSize, MaxBatchSize)
 	case !isFraction(w.BusyShare) || !isFraction(w.CopyShare):
@@ -83,10 +90,7 @@ func (w Workload) drawSchedule(network *protocol.Network, random *rand.Rand) (sc
 			request := scheduledRequest{
 				offset: start + time.Duration(random.Int64N(int64(duration))),
 				count:  uint16(min(remaining, w.BatchSize)),
-				entry:  uint16(1 + random.IntN(network.OperatorCount())),
-			}
-			if len(w.BusyEntries) > 0 && random.Float64() < w.BusyShare {
-				request.entry = uint16(w.BusyEntries[random.IntN(len(w.BusyEntries))])
+				entry:  w.drawEntry(network, random),
 			}
 			if random.Float64() < w.CopyShare {
 				request.copyEntry = uint16(1 + random.IntN(network.OperatorCount()))
@@ -99,6 +103,14 @@ func (w Workload) drawSchedule(network *protocol.Network, random *rand.Rand) (sc
 	drawPhase(burstStart, w.BurstDuration, w.BurstRate)
 	slices.SortFunc(schedule, func(a, b scheduledRequest) int { return int(a.offset - b.offset) })
 	return schedule
+}
+
+func (w Workload) drawEntry(network *protocol.Network, random *rand.Rand) uint16 {
+	entry := 1 + random.IntN(network.OperatorCount())
+	if len(w.BusyEntries) > 0 && random.Float64() < w.BusyShare {
+		entry = w.BusyEntries[random.IntN(len(w.BusyEntries))]
+	}
+	return uint16(entry)
 }
 
 func countScheduled(schedule []scheduledRequest) (count int) {
