@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/json"
 	"errors"
+	"reflect"
 	"slices"
 	"testing"
 
@@ -108,7 +109,7 @@ func addLookupCases(network *testnet.Network, file *lookupVectors) {
 func TestInputIndexProvesEveryIDAndGap(t *testing.T) {
 	network := testnet.New(3)
 	verifier := protocol.NewCachingVerifier(network)
-	for _, inputCount := range []int{0, 1, 2, 3, 255, 256, 257, 769} {
+	for _, inputCount := range []int{0, 1, 2, 3, 15, 16, 17, 255, 256, 257, 769, 4113} {
 		var ids []protocol.SubmissionID
 		for i := range inputCount {
 			ids = append(ids, newID(1, 2*i+1))
@@ -131,6 +132,32 @@ func TestInputIndexDetectsLaterDamage(t *testing.T) {
 	file[len(file)-1] ^= 1
 	if _, _, err := index.FindLeaves(newID(1, 2)); !errors.Is(err, protocol.ErrInvalidPath) {
 		t.Errorf("error %v, expected ErrInvalidPath", err)
+	}
+}
+
+func TestInputIndexWithDamagedNodesGivesNoFalseProof(t *testing.T) {
+	var ids []protocol.SubmissionID
+	for i := range 300 {
+		ids = append(ids, newID(1, 2*i+1))
+	}
+	index := cryptotest.Must(roundrecord.NewInputIndex(bytes.NewReader(roundrecord.EncodeIDs(ids)), len(ids)))
+	nodes, _, _ := roundrecord.BuildIndexNodes(index.IDs, len(ids))
+	damaged, errorCount := index, 0
+	damaged.Nodes = bytes.NewReader(nodes)
+	for offset := range nodes {
+		nodes[offset] ^= 1
+		for _, number := range []int{0, 1, 32, 33, 34, 511, 512, 513, 599, 600} {
+			expected, _, _ := index.FindLeaves(newID(1, number))
+			if leaves, _, err := damaged.FindLeaves(newID(1, number)); err != nil {
+				errorCount++
+			} else if !reflect.DeepEqual(leaves, expected) {
+				t.Fatalf("leaves %v for ID %d with damage at offset %d, expected %v", leaves, number, offset, expected)
+			}
+		}
+		nodes[offset] ^= 1
+	}
+	if errorCount == 0 {
+		t.Error("no damage was detected")
 	}
 }
 

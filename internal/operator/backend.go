@@ -61,6 +61,18 @@ func (b backend) OpenInputIDs(round uint64) (api.File, error) {
 	return convertFile(b.getNode().archive.OpenList(round, protocol.InputsFile))
 }
 
+func (b backend) OpenUncheckedInputIDs(round uint64) (api.UncheckedFile, error) {
+	return b.getNode().archive.OpenUncheckedInputIDs(round)
+}
+
+func (b backend) StoreInputIndex(round uint64, nodes []byte) error {
+	return b.getNode().archive.StoreInputIndex(round, nodes)
+}
+
+func (b backend) OpenInputIndex(round uint64) (api.UncheckedFile, error) {
+	return b.getNode().archive.OpenInputIndex(round)
+}
+
 func (b backend) OpenOutputs(round uint64) (api.File, error) {
 	return convertFile(b.getNode().archive.OpenList(round, protocol.OutputsFile))
 }

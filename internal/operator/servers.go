@@ -54,6 +54,7 @@ func (o *Operator) startServers(fail func(error)) (stopServers func(), err error
 	var servers sync.WaitGroup
 	followContext, stopFollowing := context.WithCancel(context.Background())
 	servers.Go(func() { successor.followPredecessors(followContext) })
+	servers.Go(func() { apiServer.IndexRounds(followContext) })
 	if o.tls != nil {
 		servers.Go(func() {
 			if o.tls.waitForStaleCredential(followContext) {

@@ -23,8 +23,12 @@ type File interface {
 	Size() int64
 	// GetHash returns the file's content hash.
 	GetHash() protocol.Hash
-	// GetUncheckedReader returns a reader that omits the check for damage.
-	GetUncheckedReader() io.ReaderAt
+}
+
+// UncheckedFile is an open file that may be damaged. Opening it reads nothing.
+type UncheckedFile interface {
+	io.ReaderAt
+	io.Closer
 }
 
 // Backend is the operator behind the API. All methods are called concurrently,
@@ -56,6 +60,12 @@ type Backend interface {
 	GetTrace(round uint64) *wire.Trace
 	// OpenInputIDs opens a published round's sorted input IDs, as roundrecord.EncodeIDs writes them.
 	OpenInputIDs(round uint64) (File, error)
+	// OpenUncheckedInputIDs opens the same bytes.
+	OpenUncheckedInputIDs(round uint64) (UncheckedFile, error)
+	// StoreInputIndex keeps the nodes of a published round's roundrecord.InputIndex, and may lose them.
+	StoreInputIndex(round uint64, nodes []byte) error
+	// OpenInputIndex opens what StoreInputIndex has kept.
+	OpenInputIndex(round uint64) (UncheckedFile, error)
 	// OpenOutputs opens a published round's sorted payloads, protocol.PayloadSize bytes each.
 	OpenOutputs(round uint64) (File, error)
 	// OpenTranscriptFile opens one file of a published round's transcript. name

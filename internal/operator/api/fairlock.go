@@ -3,6 +3,7 @@ package api
 import (
 	"context"
 	"math"
+	"runtime"
 
 	"petrel.example/petrel/internal/platform/fairness"
 )
@@ -11,6 +12,12 @@ import (
 type fairLock struct{ slots *fairness.Semaphore }
 
 func newFairLock() *fairLock { return &fairLock{fairness.NewSemaphore(1, 1)} }
+
+// newComputeLocks returns locks for short computations. One client gets half of the cores.
+func newComputeLocks() *fairLock {
+	coreCount := int64(runtime.GOMAXPROCS(0))
+	return &fairLock{fairness.NewSemaphore((coreCount+1)/2, 2*coreCount)}
+}
 
 // newClientLocks returns one lock for each client.
 func newClientLocks() *fairLock { return &fairLock{fairness.NewSemaphore(1, math.MaxInt64)} }

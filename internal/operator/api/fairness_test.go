@@ -20,10 +20,10 @@ func formatRequest(path string, headerLines ...string) string {
 	return strings.Join(append([]string{"GET " + path + " HTTP/1.1", "Host: test"}, headerLines...), "\r\n") + "\r\n\r\n"
 }
 
-// OpenInputIDs takes as long as a proof, so that lookups queue in virtual time.
-func (b idleBackend) OpenInputIDs(round uint64) (api.File, error) {
+// OpenUncheckedInputIDs takes as long as a proof, so that lookups queue in virtual time.
+func (b idleBackend) OpenUncheckedInputIDs(round uint64) (api.UncheckedFile, error) {
 	time.Sleep(lookupDuration)
-	return b.Backend.OpenInputIDs(round)
+	return b.Backend.OpenUncheckedInputIDs(round)
 }
 
 // GetRound is as slow, and serves one call at a time.

@@ -1,6 +1,8 @@
 package api
 
 import (
+	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -13,42 +15,43 @@ import (
 )
 
 const (
-	// indexCacheCapacity holds about 1,900 rounds of 60,000 inputs, in bytes.
+	// indexCacheCapacity is in bytes. It holds the headers of 16,000 rounds, or
+	// the nodes of a round of 6,000,000 inputs that a full disk has refused.
 	indexCacheCapacity = 32 << 20
-	// indexedInputsPerSecond limits the hashing that lookups in uncached rounds cause.
+	// maxUnstoredInputCount is the largest round whose index, which takes under a millisecond to build, gets no file.
+	maxUnstoredInputCount = 4096
+	// indexedInputsPerSecond limits the hashing that lookups in rounds without an index cause.
 	indexedInputsPerSecond = 1_000_000
 )
 
-// indexCache holds the input indexes of published rounds. Only the first lookup
-// in a round hashes its input IDs. One index and one proof are built at a time,
-// which bounds the CPU time that lookups take from a round, and a lookup in a
-// cached round never waits for an index. Both locks serve clients in round-robin order.
+// indexCache proves membership in published rounds, in parallel. It builds each large round's index
+// once and has the backend store it. It builds one index at a time, for which no lookup in another
+// round waits. Both locks serve clients in round-robin order.
 type indexCache struct {
 	backend      Backend
-	proofLock    *fairLock
+	proofLocks   *fairLock
 	buildLock    *fairLock
 	buildLimiter *rate.Limiter
 
-	mutex    sync.Mutex
+	mutex    sync.RWMutex
 	entries  map[uint64]*indexEntry
 	freeSize int
 }
 
+// indexEntry is immutable, and holds no file descriptor.
 type indexEntry struct {
-	header protocol.SignedHeader
-	index  *roundrecord.InputIndex
-	// source is what index reads. It is set only during a build or a proof, so
-	// that a cached round holds no file descriptor.
-	source struct{ io.ReaderAt }
+	header  protocol.SignedHeader
+	nodes   []byte // Nil if the backend has them, or they have not been built.
+	isBuilt bool   // False if only the header has been read.
 }
 
-// estimateSize returns the bytes of the header and the index.
-func (e *indexEntry) estimateSize() int { return 2048 + e.header.InputCount/4 }
+// estimateSize returns the bytes of the header and the nodes.
+func (e *indexEntry) estimateSize() int { return 2048 + len(e.nodes) }
 
 func newIndexCache(backend Backend, capacity int) *indexCache {
 	return &indexCache{
 		backend:      backend,
-		proofLock:    newFairLock(),
+		proofLocks:   newComputeLocks(),
 		buildLock:    newFairLock(),
 		buildLimiter: rate.NewLimiter(indexedInputsPerSecond, indexedInputsPerSecond),
 		entries:      map[uint64]*indexEntry{},
@@ -56,88 +59,125 @@ func newIndexCache(backend Backend, capacity int) *indexCache {
 	}
 }
 
+// membership says whether an ID is an input of a round.
+type membership struct {
+	proof      protocol.RoundProof
+	isIncluded bool
+}
+
 // proveMembership proves that id is, or is not, an input of the published round.
-func (c *indexCache) proveMembership(ctx context.Context, round uint64, id protocol.SubmissionID) (proof protocol.RoundProof, isIncluded bool, err error) {
-	entry, err := c.loadEntry(ctx, round)
-	if err != nil {
-		return proof, false, err
+func (c *indexCache) proveMembership(ctx context.Context, round uint64, id protocol.SubmissionID) (membership, error) {
+	var entry *indexEntry
+	result, err := runLocked(ctx, c.proofLocks, func() (_ membership, err error) {
+		if entry, err = c.loadEntry(round); err != nil {
+			return membership{}, err
+		}
+		return c.readProof(entry, id)
+	})
+	if err == nil || entry == nil {
+		return result, err
 	}
-	release, err := c.proofLock.acquire(ctx)
-	if err != nil {
-		return proof, false, err
+	// The index is missing or damaged, or the input IDs are.
+	if entry, err = c.rebuildEntry(ctx, entry); err != nil {
+		return membership{}, err
 	}
-	defer release()
-	file, err := c.backend.OpenInputIDs(round)
-	if err != nil {
-		return proof, false, err
-	}
-	defer file.Close()
-	// FindLeaves checks each leaf against the input root.
-	entry.source.ReaderAt = file.GetUncheckedReader()
-	leaves, isIncluded, err := entry.index.FindLeaves(id)
-	entry.source.ReaderAt = nil
-	if err != nil {
-		// The next lookup reads the file with its check, which starts a repair.
-		c.mutex.Lock()
-		defer c.mutex.Unlock()
-		c.removeEntry(round)
-		return proof, false, err
-	}
-	return protocol.RoundProof{Header: entry.header, Leaves: leaves}, isIncluded, nil
+	return runLocked(ctx, c.proofLocks, func() (membership, error) { return c.readProof(entry, id) })
 }
 
-func (c *indexCache) loadEntry(ctx context.Context, round uint64) (*indexEntry, error) {
+func (c *indexCache) readProof(entry *indexEntry, id protocol.SubmissionID) (membership, error) {
+	header := entry.header
+	index := roundrecord.InputIndex{Nodes: bytes.NewReader(entry.nodes), InputCount: header.InputCount, Root: header.InputRoot}
+	ids, err := c.backend.OpenUncheckedInputIDs(header.Round)
+	if err != nil {
+		return membership{}, err
+	}
+	defer ids.Close()
+	if index.IDs = ids; entry.nodes == nil && header.InputCount > maxUnstoredInputCount {
+		nodes, err := c.backend.OpenInputIndex(header.Round)
+		if err != nil {
+			return membership{}, err
+		}
+		defer nodes.Close()
+		index.Nodes = nodes
+	}
+	leaves, isIncluded, err := index.FindLeaves(id)
+	return membership{protocol.RoundProof{Header: header, Leaves: leaves}, isIncluded}, err
+}
+
+func (c *indexCache) loadEntry(round uint64) (*indexEntry, error) {
 	if entry := c.findEntry(round); entry != nil {
 		return entry, nil
 	}
-	release, err := c.buildLock.acquire(ctx)
-	if err != nil {
-		return nil, err
-	}
-	defer release()
-	if entry := c.findEntry(round); entry != nil {
-		return entry, nil
-	}
-	entry, err := c.buildEntry(ctx, round)
-	if err == nil {
-		c.addEntry(entry)
-	}
-	return entry, err
-}
-
-func (c *indexCache) buildEntry(ctx context.Context, round uint64) (*indexEntry, error) {
 	published, err := c.backend.GetRound(round)
 	if err != nil {
 		return nil, err
 	}
-	if c.buildLimiter.WaitN(ctx, min(published.InputCount, c.buildLimiter.Burst())) != nil {
-		return nil, context.DeadlineExceeded
-	}
-	file, err := c.backend.OpenInputIDs(round)
+	return c.addEntry(&indexEntry{header: published.SignedHeader}), nil
+}
+
+// rebuildEntry returns the successor of failed. All lookups that fail with one entry share one build.
+func (c *indexCache) rebuildEntry(ctx context.Context, failed *indexEntry) (*indexEntry, error) {
+	return runLocked(ctx, c.buildLock, func() (*indexEntry, error) {
+		header := failed.header
+		if current := c.findEntry(header.Round); current != nil && current != failed && current.isBuilt {
+			return current, nil
+		}
+		if c.buildLimiter.WaitN(ctx, min(header.InputCount, c.buildLimiter.Burst())) != nil {
+			return nil, context.DeadlineExceeded
+		}
+		nodes, err := c.buildNodes(header.Header)
+		if err != nil {
+			return nil, cmp.Or(c.checkInputIDs(header.Round), fmt.Errorf("build an input index: %v", err))
+		}
+		if header.InputCount > maxUnstoredInputCount {
+			// After a failure, as on a full disk, the cache holds the nodes.
+			if err := c.backend.StoreInputIndex(header.Round, nodes); err == nil {
+				nodes = nil
+			}
+		}
+		return c.addEntry(&indexEntry{header, nodes, true}), nil
+	})
+}
+
+func (c *indexCache) buildNodes(header protocol.Header) ([]byte, error) {
+	ids, err := c.backend.OpenUncheckedInputIDs(header.Round)
 	if err != nil {
 		return nil, err
 	}
-	defer file.Close()
-	entry := &indexEntry{header: published.SignedHeader}
-	entry.source.ReaderAt = file
-	entry.index, err = roundrecord.NewInputIndex(&entry.source, published.InputCount)
-	entry.source.ReaderAt = nil
-	if err == nil && entry.index.Root() != published.InputRoot {
-		err = fmt.Errorf("the input IDs of round %d do not match its input root", round)
+	defer ids.Close()
+	nodes, root, err := roundrecord.BuildIndexNodes(ids, header.InputCount)
+	if err == nil && root != header.InputRoot {
+		err = fmt.Errorf("the input IDs of round %d do not match its input root", header.Round)
 	}
-	return entry, err
+	return nodes, err
+}
+
+// checkInputIDs reads the file with the backend's check, which starts a repair if it fails.
+func (c *indexCache) checkInputIDs(round uint64) error {
+	file, err := c.backend.OpenInputIDs(round)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	_, err = io.Copy(io.Discard, io.NewSectionReader(file, 0, file.Size()))
+	return err
 }
 
 func (c *indexCache) findEntry(round uint64) *indexEntry {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
+	c.mutex.RLock()
+	defer c.mutex.RUnlock()
 	return c.entries[round]
 }
 
-// addEntry evicts random rounds, so that no order of lookups misses every time.
-func (c *indexCache) addEntry(entry *indexEntry) {
+// addEntry returns the entry that is then cached, since only a built one replaces another.
+// It evicts random rounds, so that no order of lookups misses every time.
+func (c *indexCache) addEntry(entry *indexEntry) *indexEntry {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	if current := c.entries[entry.header.Round]; current != nil && !entry.isBuilt {
+		return current
+	}
+	c.removeEntry(entry.header.Round)
 	c.freeSize -= entry.estimateSize()
 	for round := range c.entries {
 		if c.freeSize >= 0 {
@@ -146,6 +186,7 @@ func (c *indexCache) addEntry(entry *indexEntry) {
 		c.removeEntry(round)
 	}
 	c.entries[entry.header.Round] = entry
+	return entry
 }
 
 // removeEntry requires c.mutex.

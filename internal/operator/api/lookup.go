@@ -6,10 +6,28 @@ import (
 	"time"
 
 	"petrel.example/petrel/client/wire"
+	"petrel.example/petrel/internal/fetch"
 	"petrel.example/petrel/protocol"
 )
 
 const lookupQueueTimeout = 5 * time.Second
+
+// IndexRounds builds the input index of each large round that is published, so that
+// its first lookups do not wait. It returns when ctx is done.
+func (s *Server) IndexRounds(ctx context.Context) {
+	for round := s.backend.GetLatestRound() + 1; ctx.Err() == nil; {
+		if s.backend.WaitForRound(ctx, round) != nil {
+			_ = fetch.Sleep(ctx, time.Second) // The backend may publish again after it has restarted.
+			continue
+		}
+		// After a catch-up, lookups build the indexes of the earlier rounds. They also repeat a build that fails here.
+		round = max(round, s.backend.GetLatestRound())
+		if entry, err := s.inputIndexes.loadEntry(round); err == nil && entry.header.InputCount > maxUnstoredInputCount {
+			_, _ = s.inputIndexes.proveMembership(ctx, round, protocol.SubmissionID{})
+		}
+		round++
+	}
+}
 
 func (s *Server) serveLookup(writer http.ResponseWriter, request *http.Request) error {
 	id, err := protocol.ParseSubmissionID(request.PathValue("id"))
@@ -42,16 +60,16 @@ func (s *Server) lookUpSubmission(ctx context.Context, id protocol.SubmissionID)
 		if round > latest {
 			return lookup, s.checkCaughtUp()
 		}
-		proof, isIncluded, err := s.inputIndexes.proveMembership(ctx, round, id)
+		found, err := s.inputIndexes.proveMembership(ctx, round, id)
 		if err != nil {
 			return wire.Lookup{}, err
 		}
-		if isIncluded {
+		if found.isIncluded {
 			lookup.Status, lookup.Round = wire.StatusPublished, round
-			lookup.Proof = &protocol.LookupProof{Rounds: []protocol.RoundProof{proof}}
+			lookup.Proof = &protocol.LookupProof{Rounds: []protocol.RoundProof{found.proof}}
 			return lookup, nil
 		}
-		expiryProof.Rounds = append(expiryProof.Rounds, proof)
+		expiryProof.Rounds = append(expiryProof.Rounds, found.proof)
 	}
 	lookup.Status, lookup.Proof = wire.StatusExpired, expiryProof
 	return lookup, nil

@@ -11,7 +11,6 @@ import (
 	"net"
 	"net/http"
 	"net/netip"
-	"runtime"
 	"strings"
 	"time"
 
@@ -119,7 +118,7 @@ func newServer(config Config) *Server {
 		runQueue:        fairness.NewRunQueueLimiter(),
 		documentLocks:   newClientLocks(),
 		openFileLocks:   newClientLocks(),
-		batchLocks:      &fairLock{fairness.NewSemaphore(int64(runtime.GOMAXPROCS(0)+1)/2, 2*int64(runtime.GOMAXPROCS(0)))},
+		batchLocks:      newComputeLocks(),
 		responseBudget:  newFairBudget(maxUnsentDocumentSize),
 		uploadBudget:    newFairBudget(maxBufferedUploadSize),
 		resultDownloads: newDownloadPool(poolBytesPerSecond),

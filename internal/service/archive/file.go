@@ -16,16 +16,11 @@ import (
 type File struct {
 	*io.SectionReader
 	io.Closer
-	unchecked io.ReaderAt
-	hash      protocol.Hash
+	hash protocol.Hash
 }
 
 // GetHash returns the file's content hash.
 func (f *File) GetHash() protocol.Hash { return f.hash }
-
-// GetUncheckedReader returns the bytes on disk without the check, for a caller
-// that verifies small reads itself.
-func (f *File) GetUncheckedReader() io.ReaderAt { return f.unchecked }
 
 // checkReads returns a File that takes over stored, which must match entry. handleDamage turns
 // the cause of each failure into the error for the caller.
@@ -40,7 +35,7 @@ func (c *chunkHashCache) checkReads(
 	reader := &checkedReader{
 		file: stored, entry: entry, chunkHashes: chunkHashes, handleDamage: handleDamage, chunkIndex: -1,
 	}
-	return &File{io.NewSectionReader(reader, 0, entry.Size), stored, stored, entry.Hash}, nil
+	return &File{io.NewSectionReader(reader, 0, entry.Size), stored, entry.Hash}, nil
 }
 
 // checkedReader reads whole chunks and compares each with its hash.

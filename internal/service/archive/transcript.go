@@ -131,7 +131,8 @@ func (a *Archive) addFile(stored *record, name string, content []byte) error {
 func (a *Archive) removeUnlistedFiles(stored *record) error {
 	entries, err := os.ReadDir(a.getRoundDirectory(stored.Round.Round))
 	for _, entry := range entries {
-		if entry.Name() != recordName && entry.Name() != StorageName && !stored.hasFile(entry.Name()) {
+		isKept := slices.Contains([]string{recordName, StorageName, InputIndexName}, entry.Name())
+		if !isKept && !stored.hasFile(entry.Name()) {
 			err = errors.Join(err, os.Remove(a.getFilePath(stored.Round.Round, entry.Name())))
 		}
 	}

@@ -5,7 +5,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"io"
 	"io/fs"
 	"slices"
 	"time"
@@ -37,8 +36,6 @@ func newMemoryFile(data []byte) memoryFile {
 func (f memoryFile) GetHash() protocol.Hash { return f.hash }
 
 func (memoryFile) Close() error { return nil }
-
-func (f memoryFile) GetUncheckedReader() io.ReaderAt { return f }
 
 func (b *backend) Submit(_ context.Context, encoded [][]byte) []wire.SubmitResult {
 	submissions, _ := roundrecord.SplitSubmissions(slices.Concat(encoded...))
@@ -133,6 +130,17 @@ func (b *backend) GetTrace(uint64) *wire.Trace {
 
 func (b *backend) OpenInputIDs(round uint64) (api.File, error) {
 	return b.openFile(round, protocol.InputsFile, &Faults{})
+}
+
+func (b *backend) OpenUncheckedInputIDs(round uint64) (api.UncheckedFile, error) {
+	return b.OpenInputIDs(round)
+}
+
+// StoreInputIndex fails, so that the server keeps the nodes in memory.
+func (b *backend) StoreInputIndex(uint64, []byte) error { return errors.ErrUnsupported }
+
+func (b *backend) OpenInputIndex(uint64) (api.UncheckedFile, error) {
+	return nil, errors.ErrUnsupported
 }
 
 func (b *backend) OpenOutputs(round uint64) (api.File, error) {
