@@ -26,7 +26,7 @@ A row of a round counts as `16 + 2n` decodings of a row, for `n` operators. A po
 of CPU time, and 200 core-µs of wall time. The share of each operator is an estimate from the cost of one more projection and proof.
 
 The self-test had 256 rows, which eight cores finish in a fraction of a millisecond. It now lasts 16 ms on all workers, and the fastest of the last 15 to 30 minutes counts. A slower one has shared the cores with a burst,
-and a capacity that falls during a burst would refuse exactly the round that it was measured for. The price is that a pool that loses workers for good overestimates itself until then.
+and a capacity that falls during a burst would refuse exactly the round that it was measured for. A pool that loses workers scales its samples at once.
 
 ## Observed durations
 

@@ -23,3 +23,15 @@ func TestSpeedMeterIgnoresABurstAndFollowsALastingChange(t *testing.T) {
 		}
 	}
 }
+
+func TestSpeedMeterFollowsTheLossOfWorkers(t *testing.T) {
+	var meter speedMeter
+	meter.setWorkerCount(4)
+	meter.addSample(300, 0)
+	for _, workerCount := range []int{4, 0, 3, 3} {
+		meter.setWorkerCount(workerCount)
+	}
+	if meter.addSample(900, time.Minute); meter.getDecodeTime() != 400 {
+		t.Errorf("the decode time is %v after the loss of one of four workers, expected 400ns", meter.getDecodeTime())
+	}
+}

@@ -6,6 +6,7 @@
 package batchstore
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"maps"
@@ -57,8 +58,17 @@ type Disk struct {
 
 	// writeMutex keeps keys consistent with records.
 	writeMutex sync.Mutex
-	keysMutex  sync.Mutex
+	mutex      sync.Mutex // It guards the rest.
 	keys       map[Key]struct{}
+	// nextCommit collects the bodies that arrive during a sync, or is nil.
+	nextCommit *commit
+}
+
+// commit is the bodies of one sync. Disk.writeMutex guards isDone and err.
+type commit struct {
+	bodies []Body
+	isDone bool
+	err    error
 }
 
 // OpenDisk opens or creates directory. Damaged data counts as none. After a call of
@@ -90,21 +100,38 @@ func OpenDisk(directory string, reportFailure func(error)) (*Disk, error) {
 // Close releases the directory.
 func (d *Disk) Close() error { return d.records.Close() }
 
+// applyWrites needs writeMutex.
 func (d *Disk) applyWrites(writes []machine.Write, updateKeys func()) error {
-	d.writeMutex.Lock()
-	defer d.writeMutex.Unlock()
 	if err := d.records.Apply(writes); err != nil {
 		d.reportFailure(fmt.Errorf("store batches: %w", err))
 		return err
 	}
-	d.keysMutex.Lock()
-	defer d.keysMutex.Unlock()
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
 	updateKeys()
 	return nil
 }
 
-// putBodies returns once bodies are synced.
+// putBodies returns once bodies are synced. The calls that arrive during one sync share the next.
 func (d *Disk) putBodies(bodies []Body) error {
+	d.mutex.Lock()
+	d.nextCommit = cmp.Or(d.nextCommit, new(commit))
+	joined := d.nextCommit
+	joined.bodies = append(joined.bodies, bodies...)
+	d.mutex.Unlock()
+
+	d.writeMutex.Lock()
+	defer d.writeMutex.Unlock()
+	if !joined.isDone {
+		d.mutex.Lock()
+		d.nextCommit = nil
+		d.mutex.Unlock()
+		joined.isDone, joined.err = true, d.writeBodies(joined.bodies)
+	}
+	return joined.err
+}
+
+func (d *Disk) writeBodies(bodies []Body) error {
 	writes := make([]machine.Write, len(bodies))
 	for index, body := range bodies {
 		writes[index] = machine.Write{Key: body.Key.format(), Value: body.Data}
@@ -118,6 +145,8 @@ func (d *Disk) putBodies(bodies []Body) error {
 
 // DeleteLabelsBelow is the only deletion. Deleting an unused body could hit an equal one that has been acked.
 func (d *Disk) DeleteLabelsBelow(firstLabel uint64) error {
+	d.writeMutex.Lock()
+	defer d.writeMutex.Unlock()
 	var writes []machine.Write
 	isDeleted := map[uint64]bool{}
 	for _, key := range d.listKeys() {
@@ -139,7 +168,7 @@ func (d *Disk) readBody(key Key) ([]byte, error) {
 }
 
 func (d *Disk) listKeys() []Key {
-	d.keysMutex.Lock()
-	defer d.keysMutex.Unlock()
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
 	return slices.Collect(maps.Keys(d.keys))
 }

@@ -2,6 +2,7 @@ package batchstore
 
 import (
 	"slices"
+	"sync"
 	"testing"
 
 	"petrel.example/petrel/internal/crypto/cryptotest"
@@ -30,4 +31,22 @@ func TestDiskKeepsBodiesUntilTheirLabelIsDeleted(t *testing.T) {
 			t.Errorf("label %d: keys %v, data %v, error %v", body.Key.Label, disk.listKeys(), data, err)
 		}
 	}
+}
+
+func TestConcurrentPutsReturnOnlyOnceTheirBodyIsStored(t *testing.T) {
+	disk := cryptotest.Must(OpenDisk(t.TempDir(), func(err error) { t.Error(err) }))
+	defer disk.Close()
+	var writers sync.WaitGroup
+	for writer := range byte(16) {
+		writers.Go(func() {
+			for index := range byte(20) {
+				body := Body{Key: Key{Label: 1, BodyHash: protocol.Hash{writer, index}}, Data: []byte{writer, index}}
+				putErr := disk.putBodies([]Body{body})
+				if data, err := disk.readBody(body.Key); putErr != nil || !slices.Equal(data, body.Data) {
+					t.Errorf("body %v is %v, with the errors %v and %v", body.Data, data, putErr, err)
+				}
+			}
+		})
+	}
+	writers.Wait()
 }
