@@ -23,8 +23,10 @@ const (
 
 // passSchedule is safe for concurrent use.
 type passSchedule struct {
-	verifiedCount atomic.Int64 // Since the last sampleRate.
-	rate          atomic.Int64 // A moving average of the submissions verified in a second.
+	// otherWorkerCount is the number of processes that share this operator's load and its quota of batches.
+	otherWorkerCount int
+	verifiedCount    atomic.Int64 // Since the last sampleRate.
+	rate             atomic.Int64 // A moving average of the submissions verified in a second.
 	// waitingPeerCount is the number of peers whose batches did not fit into the last pass.
 	waitingPeerCount atomic.Int64
 	receivePassEnded chan struct{}
@@ -38,7 +40,9 @@ func (p *passSchedule) sampleRate(interval time.Duration) {
 
 // getBatchInterval takes the mean number of submissions in a request, since large requests make few batches anyway.
 func (p *passSchedule) getBatchInterval(requestSize int) time.Duration {
-	return min(max(maxBatchInterval*time.Duration(p.rate.Load()/int64(requestSize))/busyRate, minBatchInterval), maxBatchInterval)
+	workerCount := time.Duration(p.otherWorkerCount + 1)
+	loadInterval := maxBatchInterval * workerCount * time.Duration(p.rate.Load()/int64(requestSize)) / busyRate
+	return min(max(loadInterval, workerCount*minBatchInterval), maxBatchInterval*max(1, workerCount/4))
 }
 
 func (p *passSchedule) getReceiveInterval() time.Duration {
