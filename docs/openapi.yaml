@@ -285,7 +285,7 @@ components:
         detail: {type: string}
         submission_id: {$ref: "#/components/schemas/SubmissionID"}
         retry_after_seconds: {type: integer, description: "Repeats Retry-After. Present for the statuses 425, 429 and 503."}
-        reason: {type: string, description: "Refines the code. With `overloaded`, `awaiting_submissions` means that the round that would publish the submission has fewer than min_round_size submissions. The submission is stored and may still be published: send the same bytes again."}
+        reason: {type: string, description: "Refines the code. With `overloaded`, `awaiting_submissions` means that the round that would publish the submission has fewer than min_round_size submissions. The submission is stored and may still be published: send the same bytes again. `mixing_rate`, `memory`, `disk` and `late_rounds` name the limit of the operator's capacity that a new submission would exceed."}
         submission_count: {type: integer, description: "With `awaiting_submissions`: the distinct submissions that the round has."}
         min_round_size: {type: integer, description: "With `awaiting_submissions`: the submissions that the round needs."}
     Signature:

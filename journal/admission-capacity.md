@@ -58,6 +58,9 @@ One run each, with five operators on two cores of a machine that other programs 
 | | Rows a second, from the first cutoff to the last publication with rows | 2,040 | 2,000 |
 | 4,000 a second for 16 rounds of 12 s | Slowest round | 218 s, on another day | 65 s, with tests running on the same cores |
 
+On nine pools of four machines with 22 GB free each, the first run stopped at 5,806,570 submissions. The coordinator's disk was still charged with 3.8 kB a row, although the workers keep the transcript, and no output named the limit.
+A pool's workers now count, and refusals, a metric and the log name the limit.
+
 ## What liars can add
 
 A malicious entry ignores the capacity, and honest operators store and ack its quota of `max_round_size` submissions a label. Refusing those acks would not help, because the liars' own seals list the batches.

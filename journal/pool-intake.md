@@ -72,6 +72,22 @@ A worker stores a peer's batch before the machine applies the quotas. Asking fir
 Each batch is one HTTP/2 request to the next of the peer's workers. A sender reads the peer's announcement once a second while it has batches, and uses a layout only after an empty request to each endpoint has succeeded. Until then, and after
 any failure, frames go to the peer's coordinator. So a batch after an idle period waits for no handshake with a worker, and a firewall that blocks the workers costs only the offloading.
 
+## Time to a receipt
+
+Three operators and the load generator shared three cores and one disk, with single submissions for 8 s. Other programs loaded the machine, so these are single runs that show only the order of magnitude.
+
+| Submissions a second | Operators | Median | p99 |
+|---|---|---|---|
+| 40 | Single processes | 10 ms | 52 ms |
+| | Two workers each, with clients at the workers | 20 ms | 41 ms |
+| 1,000 | Release 0.4.0 | 28 ms | 90 ms |
+| | Single processes | 28 ms | 69 ms |
+| | Two workers each, with clients at the coordinators | 87 ms | 186 ms |
+| | With clients at the workers, two runs | 142 and 176 ms | 420 and 557 ms |
+
+A receipt from a pool takes twice the syncs, and its nine processes nearly filled the three cores. At first each worker made a batch every 4 ms, as a single process does, which multiplies the lane's batches and can exhaust its quota.
+The interval now grows with the pool, and the four streams that write to a worker's disk share their syncs. Neither change was measured by itself.
+
 ## Not done
 
 - Nothing here has run on separate machines, so the link times above are calculated, and 100,000 submissions a second are not measured.

@@ -66,6 +66,14 @@ type Reason string
 // still be published, once. The client sends the same bytes again for its receipt.
 const ReasonAwaitingSubmissions Reason = "awaiting_submissions"
 
+// These refine CodeOverloaded with the limit that a new submission would exceed. It is not stored.
+const (
+	ReasonMixingRate Reason = "mixing_rate"
+	ReasonMemory     Reason = "memory"
+	ReasonDisk       Reason = "disk"
+	ReasonLateRounds Reason = "late_rounds"
+)
+
 // ProblemContentType is the media type of a Problem.
 const ProblemContentType = "application/problem+json"
 

@@ -1,6 +1,7 @@
 package operator
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -163,6 +164,9 @@ func (m *metrics) Collect(samples chan<- prometheus.Metric) {
 	w.writeGauge("petrel_open_round_submissions", float64(status.OpenRoundSize), "Distinct submissions with the open round's label.")
 	w.writeGauge("petrel_round_capacity_submissions", float64(admission.GetRoundCapacity(internal.RowTime, internal.MaxRowCount)),
 		"The largest round that fits the operators' speed and memory, without a backlog.")
+	capacity, refusal := n.admission.GetOpenCapacity()
+	sampleWriter{samples, prometheus.Labels{"limit": cmp.Or(string(refusal.Reason), string(refusal.Code))}}.
+		writeGauge("petrel_admissible_submissions", float64(capacity), "How many more submissions the open round can take, with the limit as a label.")
 	w.writeGauge("petrel_operators", float64(o.network.OperatorCount()), "Size of the roster.")
 	w.writeGauge("petrel_quorum", float64(o.network.Quorum()), "Operators needed for a receipt or a round, and the minimum of shuffles.")
 	w.writeGauge("petrel_quorum_margin", float64(status.FailureMargin), "How many more operators may fail. It is negative without a quorum.")

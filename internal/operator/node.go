@@ -192,13 +192,10 @@ type admissionStore struct {
 	workers *parts.Storage
 }
 
-// workerBytesPerCoordinatorByte is how much more of a round a pool's workers store than its coordinator, at least.
-const workerBytesPerCoordinatorByte = 8
-
 func (s admissionStore) GetFreeBytes(reservedBytes uint64) (uint64, error) {
 	freeBytes, err := s.disks.GetFreeBytes(reservedBytes)
 	if workerBytes, hasWorkers := s.workers.GetFreeBytes(); hasWorkers {
-		freeBytes = min(freeBytes*workerBytesPerCoordinatorByte, workerBytes)
+		freeBytes = min(freeBytes*health.WorkerBytesPerCoordinatorByte, workerBytes)
 	}
 	return freeBytes, err
 }

@@ -23,6 +23,8 @@ const (
 	WorkName = "work"
 	// MinFreeBytes is enough for the store to flush the longest log that it can replay.
 	MinFreeBytes = 160 << 20
+	// WorkerBytesPerCoordinatorByte is how much more of a round a pool's workers store than its coordinator, at least.
+	WorkerBytesPerCoordinatorByte = 8
 	// minReadyBytes is the free space that a ready operator has on each file system,
 	// besides the space for the open or the next round. Admission refuses everything below it.
 	minReadyBytes = 128 << 20
@@ -86,7 +88,11 @@ func (d *Disks) measure(workload Workload) *DiskStatus {
 	disk := DiskStatus{FreeBytes: math.MaxUint64, unpublishedBytes: measureUnpublishedFiles(d.dataPath, workload.NextRound)}
 	for _, name := range probedNames {
 		// The files that the next round has written count toward its space.
-		requiredBytes := minReadyBytes + max(openBytes, nextBytes-min(nextBytes, disk.unpublishedBytes[name]))
+		roundBytes := max(openBytes, nextBytes-min(nextBytes, disk.unpublishedBytes[name]))
+		if workload.PoolFreeBytes != nil {
+			roundBytes /= WorkerBytesPerCoordinatorByte
+		}
+		requiredBytes := minReadyBytes + roundBytes
 		path, publicPath := d.getPath(name), filepath.Join(operatordir.DataName, name)
 		probeErr := probeDirectory(path)
 		freeBytes, err := store.GetFreeBytes(path)

@@ -15,6 +15,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"petrel.example/petrel/client/wire"
 	"petrel.example/petrel/internal/machine"
 	"petrel.example/petrel/internal/machine/intake"
@@ -89,6 +91,8 @@ type Service struct {
 	// publishedSample has the rounds with rows that this process has seen published.
 	publishedSample atomic.Pointer[mixingSample]
 
+	capacityWarnings rate.Sometimes
+
 	runningRequestCount atomic.Int64
 	ackRequests         *fairQueue[requestClass, ackRequest]
 	// laneMutex is held from the search for a new batch's IDs until its delivery, so that concurrent copies cannot race.
@@ -109,10 +113,11 @@ type Service struct {
 // New indexes the stored batches and starts the service.
 func New(config Config) (*Service, error) {
 	s := &Service{
-		config:      config,
-		index:       newIndex(config.Self),
-		laneID:      rand.Uint64(),
-		ackRequests: newFairQueue[requestClass, ackRequest](),
+		config:           config,
+		index:            newIndex(config.Self),
+		capacityWarnings: rate.Sometimes{Interval: time.Minute},
+		laneID:           rand.Uint64(),
+		ackRequests:      newFairQueue[requestClass, ackRequest](),
 	}
 	if err := s.index.loadBatches(config.Store); err != nil {
 		return nil, err

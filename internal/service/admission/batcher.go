@@ -72,13 +72,13 @@ func (s *Service) processRequests(requests []*request) {
 	}
 }
 
-// refuseEarly returns the refusal for a new ID whose round is full, so that overload does not take the
+// refuseEarly returns the refusal for a new ID beyond the operator's capacity, so that overload does not take the
 // cores from the rounds for its verification. problems caches the result for each label.
 func (s *Service) refuseEarly(current conditions, id protocol.SubmissionID, problems map[uint64]*wire.Problem) *wire.Problem {
 	if _, isKnown := problems[id.Label]; !isKnown {
 		problems[id.Label] = nil
-		if capacity, problem := s.getMixingCapacity(current, id.Label); capacity == 0 {
-			problems[id.Label] = problem
+		if screened := s.screenLabel(current, id.Label); screened.Capacity == 0 && screened.Problem.Reason != "" {
+			problems[id.Label] = screened.Problem
 		}
 	}
 	if problems[id.Label] == nil || s.IsPending(id) {

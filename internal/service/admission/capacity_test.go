@@ -135,6 +135,9 @@ func TestEntryRefusesBeyondTheMixingRateUntilTheBacklogEnds(t *testing.T) {
 	if count := entry.CountSubmissions(2); count != 2 {
 		t.Errorf("label 2 has %d submissions, expected no refused one", count)
 	}
+	if capacity, problem := entry.GetOpenCapacity(); capacity != 0 || problem.Reason != wire.ReasonMixingRate {
+		t.Errorf("the open round can take %d, with the refusal %+v", capacity, problem)
+	}
 	entry.runStep(func(m *intake.Machine) { m.Forget(1) })
 	c.checkSubmit(1, codeReceipt, second...)
 }

@@ -100,7 +100,7 @@ func (s *Service) screenIDs(_ context.Context, encodedIDs []byte) (result screen
 		if _, isScreened := result.Labels[id.Label]; !isScreened {
 			label := labelScreening{Problem: current.checkLabel(id.Label)}
 			if isOpen[id.Label] = label.Problem == nil; isOpen[id.Label] {
-				label.Capacity, label.Problem = s.getCapacity(current, id.Label)
+				label = s.screenLabel(current, id.Label)
 			}
 			result.Labels[id.Label] = label
 		}

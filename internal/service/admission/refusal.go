@@ -32,11 +32,17 @@ var (
 	problemTimeout    = wire.NewProblem(wire.CodeOverloaded, "the request timed out before a quorum acked the submission")
 	problemCongested  = wire.NewProblem(wire.CodeOverloaded, "the operator's link is congested, and no quorum has acked the submission yet")
 	problemBatchQuota = wire.NewProblem(wire.CodeOverloaded, "the operator has used its quota of batches for this part of the round")
-	problemBehind     = wire.NewProblem(wire.CodeOverloaded, "publication is behind").WithRetryAfter(backlogRetryDelay)
-	problemTooSlow    = wire.NewProblem(wire.CodeOverloaded, "the operators cannot mix more submissions before the round's deadline").WithRetryAfter(backlogRetryDelay)
-	problemMemoryFull = wire.NewProblem(wire.CodeOverloaded, "more pending submissions would exceed the operators' memory").WithRetryAfter(backlogRetryDelay)
-	problemDiskFull   = wire.NewProblem(wire.CodeOverloaded, "the disk has no space for a larger transcript").WithRetryAfter(backlogRetryDelay)
+	problemBehind     = newCapacityProblem(wire.ReasonLateRounds, "publication is behind")
+	problemTooSlow    = newCapacityProblem(wire.ReasonMixingRate, "the operators cannot mix more submissions before the round's deadline")
+	problemMemoryFull = newCapacityProblem(wire.ReasonMemory, "more pending submissions would exceed the operators' memory")
+	problemDiskFull   = newCapacityProblem(wire.ReasonDisk, "the disk has no space for a larger transcript")
 )
+
+func newCapacityProblem(reason wire.Reason, detail string) *wire.Problem {
+	problem := wire.NewProblem(wire.CodeOverloaded, "%s", detail).WithRetryAfter(backlogRetryDelay)
+	problem.Reason = reason
+	return problem
+}
 
 func newUnreadyProblem(reason wire.UnreadyReason) *wire.Problem {
 	return wire.NewProblem(wire.CodeRecovering, "the operator is not ready: %s", reason)
@@ -110,6 +116,27 @@ func (s *Service) getCapacity(c conditions, label uint64) (capacity int, problem
 		applyLimit(0, problemBatchQuota.WithRetryAfter(delay))
 	}
 	return max(capacity, 0), problem
+}
+
+// screenLabel is getCapacity for submissions that have arrived, and so warns of a limit that an administrator can raise.
+func (s *Service) screenLabel(c conditions, label uint64) (screened labelScreening) {
+	if screened.Capacity, screened.Problem = s.getCapacity(c, label); screened.Capacity == 0 && screened.Problem.Reason != "" {
+		s.capacityWarnings.Do(func() {
+			s.config.Logger.Warn("refusing new submissions", "label", label, "limit", screened.Problem.Reason,
+				"submission_count", s.CountSubmissions(label))
+		})
+	}
+	return screened
+}
+
+// GetOpenCapacity returns how many new submissions the open round can take, and the refusal for those beyond that.
+func (s *Service) GetOpenCapacity() (capacity int, problem *wire.Problem) {
+	current := s.getConditions()
+	label := s.config.Network.OpenRound(current.now)
+	if problem := current.checkLabel(label); problem != nil {
+		return 0, problem
+	}
+	return s.getCapacity(current, label)
 }
 
 // estimateDiskBytesPerRow returns the disk space that one stored submission needs until
