@@ -30,7 +30,7 @@ RUN_AT_LOW_PRIORITY := $(if $(shell command -v chrt),chrt --idle 0,nice -n 19)
 QUICK_RACE_PACKAGES := ./internal/pool/membership ./client ./client/submitstate ./internal/fetch ./internal/service/archive ./internal/peer/... ./internal/operator/api ./internal/service/replication ./internal/service/mixer
 QUICK_RACE_SUBSET_PACKAGES := ./internal/crypto/shuffle ./internal/crypto/elgamal ./internal/service/admission
 
-# SHARD=INDEX/COUNT runs a part of test-services, test-clusters, test-simulation or test-typescript.
+# SHARD=INDEX/COUNT runs a part of test-services, test-clusters, test-simulation, test-typescript or test-race-services.
 SHARD := 1/1
 # SAMPLE=-short runs a seeded sample of the clusters in internal/testing, and of the simulation.
 SAMPLE :=
@@ -41,12 +41,13 @@ CLUSTER_SUITES = $(addprefix test-clusters$(COMMA)CLUSTER_PACKAGES=,$(CLUSTER_SH
 SIMULATION_SUITES = $(SIMULATION_PACKAGES:%=--idle test-simulation,SIMULATION_PACKAGES=%:4)
 COMMA := ,
 TEST_SHARD = $(VECTOR_ENV) scripts/test-shard $(SHARD) $(package) $(TEST_FLAGS)
+select_shard = $$(printf '%s\n' $(1) | scripts/select-shard $(SHARD))
 # tools/runsuites sets IS_PREPARED, so that suites that run side by side do not repeat the builds.
 needs = $(if $(IS_PREPARED),,$(1))
 
-.PHONY: build build-typescript demo explorer release clean lint lint-go lint-typescript compile-tests compile-race-quick
+.PHONY: build build-typescript demo explorer release clean lint lint-go lint-typescript compile-tests
 .PHONY: test test-all test-simulation test-compute test-services test-clusters test-toolchains test-typescript
-.PHONY: test-race test-race-compute test-race-timed test-race-serial test-race-quick
+.PHONY: test-race test-race-compute test-race-timed test-race-serial test-race-quick test-race-services test-race-subset
 
 build:
 	$(VECTOR_ENV) go build -trimpath -ldflags "-X petrel.example/petrel/internal/platform/buildinfo.commit=$(COMMIT)" -o bin/petrel ./cmd/petrel
@@ -64,13 +65,13 @@ test:
 test-all:
 	$(MAKE) --jobs 3 compile-tests build build-typescript
 	$(VECTOR_ENV) go run ./tools/runsuites $(SIMULATION_SUITES) --idle test-compute --exclusive test-typescript:2 \
-	  $(CLUSTER_SUITES) test-services:2 $(MORE_SUITES)
+	  $(MORE_SUITES) $(CLUSTER_SUITES) test-services:2
 
 compile-tests:
 	$(VECTOR_ENV) $(COMPILE_TESTS) ./...
 
 test-services: $(call needs,compile-tests)
-	$(VECTOR_ENV) go test $(TEST_FLAGS) -p $(SERVICE_PARALLELISM) $$(printf '%s\n' $(SERVICE_PACKAGES) | scripts/select-shard $(SHARD))
+	$(VECTOR_ENV) go test $(TEST_FLAGS) -p $(SERVICE_PARALLELISM) $(call select_shard,$(SERVICE_PACKAGES))
 
 # The tests of field and group rerun themselves with every kernel that the CPU supports.
 # The second command tests the build that has only the portable kernel.
@@ -102,11 +103,14 @@ test-race-serial:
 	$(RACE_ENV) $(COMPILE_TESTS) -race $(RACE_PACKAGES)
 	$(RACE_TEST) -p 1 -parallel 1 -count 1 $(RACE_PACKAGES)
 
-compile-race-quick:
-	$(RACE_ENV) $(COMPILE_TESTS) -race $(QUICK_RACE_PACKAGES) $(QUICK_RACE_SUBSET_PACKAGES) ./internal/testing/byzantinetest
+test-race-quick: test-race-services test-race-subset
 
-test-race-quick: compile-race-quick
-	$(RACE_TEST) -p $(SERVICE_PARALLELISM) $(QUICK_RACE_PACKAGES)
+test-race-services:
+	$(RACE_ENV) $(COMPILE_TESTS) -race $(call select_shard,$(QUICK_RACE_PACKAGES))
+	$(RACE_TEST) -p $(SERVICE_PARALLELISM) $(call select_shard,$(QUICK_RACE_PACKAGES))
+
+test-race-subset:
+	$(RACE_ENV) $(COMPILE_TESTS) -race $(QUICK_RACE_SUBSET_PACKAGES) ./internal/testing/byzantinetest
 	$(RACE_TEST) -p $(SERVICE_PARALLELISM) -run 'Concurrent|StagesMayComeInAnyOrder|StalledPreload|DuringBlockRecycling' $(QUICK_RACE_SUBSET_PACKAGES)
 	$(RACE_TEST) -parallel 1 -run 'UnsignedListCausesRedo|BadSharesAreReplaced' ./internal/testing/byzantinetest
 
