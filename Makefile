@@ -30,7 +30,7 @@ RUN_AT_LOW_PRIORITY := $(if $(shell command -v chrt),chrt --idle 0,nice -n 19)
 QUICK_RACE_PACKAGES := ./internal/pool/membership ./client ./client/submitstate ./internal/fetch ./internal/service/archive ./internal/peer/... ./internal/operator/api ./internal/service/replication ./internal/service/mixer
 QUICK_RACE_SUBSET_PACKAGES := ./internal/crypto/shuffle ./internal/crypto/elgamal ./internal/service/admission
 
-# SHARD=INDEX/COUNT runs a part of test-services, test-clusters, test-simulation, test-typescript or test-race-services.
+# SHARD=INDEX/COUNT runs a part of test-services, test-clusters, test-simulation or test-race-services.
 SHARD := 1/1
 # SAMPLE=-short runs a seeded sample of the clusters in internal/testing, and of the simulation.
 SAMPLE :=
@@ -64,7 +64,7 @@ test:
 # MORE_SUITES holds further arguments of tools/runsuites.
 test-all:
 	$(MAKE) --jobs 3 compile-tests build build-typescript
-	$(VECTOR_ENV) go run ./tools/runsuites $(SIMULATION_SUITES) --idle test-compute --exclusive test-typescript:2 \
+	$(VECTOR_ENV) go run ./tools/runsuites $(SIMULATION_SUITES) --idle test-compute --exclusive test-typescript \
 	  $(MORE_SUITES) $(CLUSTER_SUITES) test-services:2
 
 compile-tests:
@@ -118,7 +118,7 @@ test-toolchains:
 	for toolchain in $(KERNEL_TOOLCHAINS); do GOTOOLCHAIN=$$toolchain $(VECTOR_ENV) go test $(TEST_FLAGS) ./internal/crypto/... || exit; done
 
 test-typescript: $(call needs,build build-typescript)
-	cd $(SDK) && $(VECTOR_ENV) node --test --test-shard=$(SHARD) test/*.test.js
+	cd $(SDK) && $(VECTOR_ENV) node --test test/*.test.js
 
 lint: lint-go lint-typescript
 

@@ -22,6 +22,8 @@ Each file in [bugs/](bugs) records one bug: its finder, symptom, cause, fix, cos
 | [recovery](recovery.md) | Returning with an old or empty disk |
 | [readiness](readiness.md) | When an operator counts as ready |
 | [operator-structure](operator-structure.md) | Splitting the operator and the link, and peer protocol 4 |
+| [round-summary](round-summary.md) | Measuring where the time of a round goes |
+| [parallel-ci](parallel-ci.md) | Running the test suites side by side |
 | [pool-membership](pool-membership.md) | The calls between a pool's machines, joining, and forming layouts |
 | [amendments](amendments.md) | Changing settings, and successor networks |
 | [handover-proof](handover-proof.md) | Finding a successor after the old operators have stopped |

@@ -18,7 +18,7 @@ import (
 
 func main() {
 	idle := pflag.StringArray("idle", nil, "run `SUITE`, which depends on no timeout, at idle priority (repeatable)")
-	exclusive := pflag.StringArray("exclusive", nil, "run `SUITE` on cores without any other suite (repeatable)")
+	exclusive := pflag.StringArray("exclusive", nil, "run `SUITE` on eight cores without any other suite (repeatable)")
 	pflag.Usage = func() {
 		fmt.Fprint(os.Stderr, "Usage: runsuites [FLAGS] SUITE...\n\n"+
 			"A SUITE is TARGET[,VARIABLE=VALUE]...[:MAX_SHARD_COUNT]. Each shard gets SHARD=INDEX/COUNT.\n"+

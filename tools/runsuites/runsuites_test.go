@@ -17,11 +17,11 @@ func mayShareCores(a, b job) bool {
 }
 
 func TestEachShardRunsOnceOnCoresOfItsOwn(t *testing.T) {
-	all := suites{timed: []string{"long,A=b:3", "short"}, idle: []string{"a", "b", "c"}, exclusive: []string{"exclusive:2"}}
+	all := suites{timed: []string{"long,A=b:3", "short"}, idle: []string{"a", "b", "c"}, exclusive: []string{"exclusive"}}
 	for coreCount, expected := range map[int]string{
 		2:  "a; b; c; exclusive; long A=b; short",
 		9:  "a; b; c; exclusive; long A=b SHARD=1/2; long A=b SHARD=2/2; short",
-		32: "a; b; c; exclusive SHARD=1/2; exclusive SHARD=2/2; long A=b SHARD=1/3; long A=b SHARD=2/3; long A=b SHARD=3/3; short",
+		32: "a; b; c; exclusive; long A=b SHARD=1/3; long A=b SHARD=2/3; long A=b SHARD=3/3; short",
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			var cores []int
@@ -42,6 +42,9 @@ func TestEachShardRunsOnceOnCoresOfItsOwn(t *testing.T) {
 				}
 				if len(j.cores) < min(coreCount, minSetSize) {
 					t.Errorf("%d cores: %q runs on only %v", coreCount, name, j.cores)
+				}
+				if name == "exclusive" && len(j.cores) < min(coreCount, 8) {
+					t.Errorf("%d cores: the exclusive suite runs on only %v", coreCount, j.cores)
 				}
 				running[name], names = j, append(names, name)
 				mutex.Unlock()

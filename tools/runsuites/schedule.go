@@ -11,8 +11,8 @@ import (
 const (
 	// minSetSize is the number of cores that a cluster of nine operators needs, with a margin.
 	minSetSize = 4
-	// setsPerExclusiveSet leaves most cores to the idle suites.
-	setsPerExclusiveSet = 4
+	// An exclusive suite gets exclusiveSetCount sets, if that leaves as many for the others.
+	exclusiveSetCount = 2
 )
 
 // suites holds the arguments of the command, by kind.
@@ -53,8 +53,8 @@ func queueShards(specs []string, workerCount int) <-chan []string {
 	return queue
 }
 
-// runSuites calls runJob once for each shard. The first core sets run the exclusive suites and then
-// join the others, and the idle suites never use them. A small machine runs the exclusive suites last.
+// runSuites calls runJob once for each shard. The first core sets run the exclusive suites together and
+// then join the others, and the idle suites never use them. A small machine runs the exclusive suites last.
 func runSuites(cores []int, all suites, runJob func(job)) {
 	runQueue := func(queue <-chan []string, cores []int, isIdle bool) {
 		for arguments := range queue {
@@ -62,20 +62,27 @@ func runSuites(cores []int, all suites, runJob func(job)) {
 		}
 	}
 	sets := splitCores(cores)
-	exclusiveSetCount := len(sets) / setsPerExclusiveSet
+	reservedCount := 0
+	if len(sets) >= 2*exclusiveSetCount {
+		reservedCount = exclusiveSetCount
+	}
 	timed, idle := queueShards(all.timed, len(sets)), queueShards(all.idle, len(sets))
-	exclusive := queueShards(all.exclusive, max(1, exclusiveSetCount))
+	exclusive := queueShards(all.exclusive, 1)
 	var workers sync.WaitGroup
-	for index, set := range sets {
+	startSets := func(sets [][]int) {
+		for _, set := range sets {
+			workers.Go(func() { runQueue(timed, set, false) })
+		}
+	}
+	startSets(sets[reservedCount:])
+	if reservedCount > 0 {
 		workers.Go(func() {
-			if index < exclusiveSetCount {
-				runQueue(exclusive, set, false)
-			}
-			runQueue(timed, set, false)
+			runQueue(exclusive, slices.Concat(sets[:reservedCount]...), false)
+			startSets(sets[:reservedCount])
 		})
 	}
 	for range 2 * len(sets) {
-		workers.Go(func() { runQueue(idle, slices.Concat(sets[exclusiveSetCount:]...), true) })
+		workers.Go(func() { runQueue(idle, slices.Concat(sets[reservedCount:]...), true) })
 	}
 	workers.Wait()
 	runQueue(exclusive, cores, false)

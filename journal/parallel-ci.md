@@ -1,0 +1,39 @@
+# Running the test suites side by side
+
+## The problem
+
+`.ci/run` took 25 minutes on 32 cores, no less than on eight, and `make test` 23 minutes on eight. The packages that start clusters ran one at a time, because
+[clusters fail on overloaded cores](reviews/test-reliability.md). But a cluster mostly waits for its cutoffs, and a few tests in each package run alone.
+
+## Measurements
+
+Each suite ran once on four cores of a 32-core virtual machine whose other cores were busy. Compilations and small tests often shared those four, so the times are high.
+
+| Suite | Seconds | CPU seconds |
+|---|---|---|
+| `faulttest`; its sample | 858; 86 | 1,822; 192 |
+| TypeScript, in two halves | 169 and 196 | 280 and 473 |
+| One half of `byzantinetest` | 139 | 319 |
+| `opstest` | 186 | 553 |
+| `cmd/petrel` | 108 | |
+| The services, in two halves | 75 and 43 | 126 and 54 |
+| `client/payout`; `examples/wallet` | 50; 31 | 93; 61 |
+| The services under the race detector | 240 | 694 |
+| Two attacks under the race detector | 297 | |
+| The sample of the simulation | 77 | 261 |
+
+## Options
+
+| Option | Result |
+|---|---|
+| `go test -p N` on all cores | Not tried again. Each package sizes its parallelism by the cores that it sees, so together they overload the machine, which made tests fail before. |
+| A fixed list of suites for each set of cores | It needs a layout for each machine size, and goes stale with every new test. |
+| One queue, from which each set of four cores takes the next suite (kept) | `taskset` also lowers `GOMAXPROCS`, so every package sizes itself to its set. With two cores there is one set, and the same code runs in sequence. |
+| A shell script around `xargs -P` | Shorter, but `make test` must also run on macOS, and the schedule deserves a test. `tools/runsuites` is Go. |
+| Shards by measured time | Needs a file of times. Every nth test is less even, but the queue hides most of that. |
+
+We first gave the attacks under the race detector four cores like any other suite. They passed, but took 270 s. At about that pace, honest operators had suspected each other in earlier runs.
+They now get eight cores without idle work, as do the TypeScript tests.
+
+`make test` first sampled only `faulttest` and the simulation. By the table, that would have taken over ten minutes on eight cores, so it also samples the other clusters in `internal/testing`.
+The sample is a hash of the seed and the test's name, so a new test changes no other test's selection.
