@@ -10,7 +10,8 @@ import (
 )
 
 // ColumnReader sets points to rows [start, end) of one column. It is called
-// concurrently, and may block until those rows have arrived. Rows arrive in order.
+// concurrently, and may block until those rows have arrived. Once it has returned a row, it must not
+// wait for a peer to send an earlier one: the sum then holds a buffer that all other sums share.
 type ColumnReader func(points *group.Matrix, buffer *batch.Buffer, start, end int) error
 
 // NewMemoryReader returns a reader of column.

@@ -25,6 +25,21 @@ func (r waitingReader) ReadAt(buffer []byte, offset int64) (int, error) {
 	return heldReader{r.file}.ReadAt(buffer, offset)
 }
 
+// NewPrefixReader is NewReader, except that a read also waits for all owned bytes before its own.
+// A source can send its pieces in any order, and withhold any of them.
+func (f *File) NewPrefixReader(ctx context.Context) io.ReaderAt {
+	return io.NewSectionReader(prefixReader{waitingReader{ctx, f}}, 0, f.Size)
+}
+
+type prefixReader struct{ waitingReader }
+
+func (r prefixReader) ReadAt(buffer []byte, offset int64) (int, error) {
+	if err := r.file.WaitForSize(r.ctx, offset); err != nil {
+		return 0, err
+	}
+	return r.waitingReader.ReadAt(buffer, offset)
+}
+
 // maxLookahead limits the bytes after its own for which a read of NewColumnReader waits.
 const maxLookahead = 1 << 20
 

@@ -91,10 +91,16 @@ func (r *round) getHash(ctx context.Context, file *poolFile) (hash protocol.Hash
 	if known := file.hash.Load(); known != nil {
 		return *known, nil
 	}
-	if hash, err = runAgreeing(ctx, hashTask, file.scope, r.newJobID(), file.fileVersion); err == nil {
-		file.hash.Store(&hash)
+	if hash, err = runAgreeing(ctx, hashTask, file.scope, r.newJobID(), file.fileVersion); err != nil {
+		return hash, err
 	}
-	return hash, err
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if file.isLost() { // checkLayout may have forgotten the file, and would then never report it as damaged.
+		return hash, context.Cause(file.scope.layout.Context)
+	}
+	file.hash.Store(&hash)
+	return hash, nil
 }
 
 // hashFiles returns the content hashes of files, skipping nil ones.

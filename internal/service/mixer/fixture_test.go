@@ -6,9 +6,12 @@ import (
 	"errors"
 	"io"
 	"log/slog"
+	"net/http"
+	"net/http/httptest"
 	"slices"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/fxamacker/cbor/v2"
 
@@ -24,6 +27,8 @@ import (
 
 // Two uniform permutations of rowCount rows are equal with probability 2^-79.
 const rowCount, self = 24, 2
+
+const resultTimeout = 3 * time.Minute
 
 var keys = cryptotest.DealKeys(3)
 
@@ -41,6 +46,10 @@ type fixture struct {
 	directories []string // Of stores.
 	// interceptCall, if set, precedes each call to a worker, and can fail it.
 	interceptCall func(worker int, method string) error
+	// delayResponse, if set, follows each successful call to a worker.
+	delayResponse func(method string)
+	// source is the peer from which a Fetch downloads.
+	source *httptest.Server
 
 	mutex   sync.Mutex
 	written map[job.File][]*bytes.Buffer // What peers can fetch of each job's outputs, by range.
@@ -53,8 +62,9 @@ func newPoolFixture(t *testing.T, rowCount int, endpoints ...pool.Endpoint) *fix
 	f := &fixture{T: t, rowCount: rowCount, results: make(chan machine.Result, 1), written: map[job.File][]*bytes.Buffer{}}
 	f.mixer = mixer.New(mixer.Config{
 		Committee:     keys.Committee,
-		Deliver:       func(result machine.Result) { f.results <- result },
+		Deliver:       f.deliverResult,
 		ReportFailure: func(error) {},
+		ReportTraffic: func(int) {},
 		Logger:        slog.New(slog.NewTextHandler(t.Output(), nil)),
 	})
 	f.startLayout(endpoints...)
@@ -80,7 +90,7 @@ func (f *fixture) startLayout(endpoints ...pool.Endpoint) {
 		archived := parts.Store{DataPath: f.TempDir()}
 		archived.Register(view.Mux)
 		workers = append(workers, mixer.StartWorker(view, mixer.WorkerConfig{
-			Parts:     archived,
+			Parts: archived, Downloader: bulk.NewDownloader(sourceClient{fixture: f}, view),
 			Committee: keys.Committee, KeyShare: keys.Shares[self-1], Files: f.stores[index], Logger: f.mixer.Logger,
 			WrapOutput: func(file job.File, stored io.Writer) io.Writer {
 				f.mutex.Lock()
@@ -102,6 +112,28 @@ func (f *fixture) startLayout(endpoints ...pool.Endpoint) {
 	f.mixer.SetLayout(layout)
 }
 
+func (f *fixture) deliverResult(result machine.Result) {
+	if _, isProgress := result.(job.Progress); !isProgress {
+		select {
+		case f.results <- result:
+		case <-f.Context().Done():
+		}
+	}
+}
+
+// sourceClient sends every request to fixture.source, which is a single process.
+type sourceClient struct {
+	bulk.EndpointClient
+	fixture *fixture
+}
+
+func (c sourceClient) SendToEndpoint(
+	ctx context.Context, method string, _ int, _ string, _ int, path string, body io.Reader,
+) (*http.Response, error) {
+	source := c.fixture.source
+	return source.Client().Do(cryptotest.Must(http.NewRequestWithContext(ctx, method, source.URL+path, body)))
+}
+
 // encodingMember passes only encoded values, and the text of errors.
 type encodingMember struct {
 	fixture *fixture
@@ -119,6 +151,9 @@ func (m encodingMember) Invoke(ctx context.Context, method string, request, resp
 	result, err := m.mux.ServeEncoded(ctx, method, func(target any) error { return cbor.Unmarshal(encoded, target) })
 	if err != nil {
 		return errors.New(err.Error())
+	}
+	if delay := m.fixture.delayResponse; delay != nil {
+		delay(method)
 	}
 	return cbor.Unmarshal(cryptotest.Must(cbor.Marshal(result)), response)
 }
@@ -189,7 +224,12 @@ func expectResult[Result any](f *fixture, jobs ...job.Job) Result {
 	for _, spec := range jobs {
 		f.mixer.Start(spec)
 	}
-	received := <-f.results
+	var received machine.Result
+	select {
+	case received = <-f.results:
+	case <-time.After(resultTimeout):
+		f.Fatalf("no result within %v", resultTimeout)
+	}
 	result, ok := received.(Result)
 	if !ok {
 		f.Fatalf("result %#v, expected a %T", received, result)

@@ -243,3 +243,23 @@ func TestCorruptRowStopsEveryRangeAtTheSameColumn(t *testing.T) {
 		}
 	}
 }
+
+// The cascade would count the file as held, and its next job would wait for the bytes for ever.
+func TestHashOfALostFileIsNotReported(t *testing.T) {
+	f := newPoolFixture(t, rowCount, unevenWorkers...)
+	isHashed, resume := make(chan struct{}), make(chan struct{})
+	f.delayResponse = func(method string) {
+		if method == "mixer.hash" {
+			close(isHashed)
+			<-resume
+		}
+	}
+	input := f.putFile(job.ListFile, 1, encryptList())
+	f.mixer.Start(job.CopyFile{Task: f.newTask(), Input: input, Output: f.newFile(job.ListFile, 1)})
+	<-isHashed
+	f.endLayout()
+	f.startLayout(unevenWorkers...)
+	expectResult[job.Done](f, job.CheckFiles{Task: f.newTask()})
+	close(resume)
+	expectResult[job.Failed](f)
+}

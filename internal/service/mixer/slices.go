@@ -110,7 +110,9 @@ func (r *round) computeCheckRow(ctx context.Context, claimed job.Plaintexts, lis
 func (t rangeTask) computeCheckRow(ctx context.Context, request checkRowRequest) (encoding [elgamal.RowSize]byte, err error) {
 	list, slice := t.openSlice(request.Rows)
 	plaintexts := t.openFile(request.Plaintexts)
-	row, err := decrypt.ComputeCheckRow(parallel.WithNiceness(ctx, verifierNiceness), slice, list.columns, plaintexts.NewReader(ctx), request.PlaintextHash)
+	// A sum takes one of the process's few buffers once its last row can be read, and must then never wait for a peer.
+	ctx, reader := parallel.WithNiceness(ctx, verifierNiceness), plaintexts.NewPrefixReader(ctx)
+	row, err := decrypt.ComputeCheckRow(ctx, slice, list.columns, reader, request.PlaintextHash)
 	if err != nil {
 		return encoding, rejectInvalidSlice(err, plaintexts.Name)
 	}
