@@ -15,11 +15,17 @@ import (
 // maxCachedEndpoints is twice what an operator may announce, so that a new layout evicts none of its own endpoints.
 const maxCachedEndpoints = 128
 
+// maxEndpointDials bounds the unfinished dials of one operator's endpoints. A dial outlives its request,
+// so a peer that keeps announcing silent addresses could otherwise exhaust the file descriptors.
+const maxEndpointDials = 64
+
 // endpoint holds the connections to one worker of a peer.
 type endpoint struct {
 	address string
 	clients [BulkConnectionCount]*http.Client
-	usedAt  time.Time // peer.mutex guards it.
+	// cancelDials ends the running and the waiting dials.
+	cancelDials context.CancelFunc
+	usedAt      time.Time // peer.mutex guards it.
 }
 
 // ListPeers returns the roster indexes of the other operators.
@@ -58,6 +64,7 @@ func (t *Transport) openEndpoint(p *peer, address string) *endpoint {
 			compareUse := func(a, b *endpoint) int { return a.usedAt.Compare(b.usedAt) }
 			oldest := slices.MinFunc(slices.Collect(maps.Values(p.endpoints)), compareUse)
 			delete(p.endpoints, oldest.address)
+			oldest.cancelDials()
 			for _, client := range oldest.clients {
 				go client.CloseIdleConnections() // Closing a socket takes the mutex.
 			}
@@ -70,13 +77,18 @@ func (t *Transport) openEndpoint(p *peer, address string) *endpoint {
 
 func (t *Transport) newEndpoint(p *peer, address string) *endpoint {
 	// With a dialer of its own, the answers for a peer's host names are evicted with its endpoints.
-	e, dialer := &endpoint{address: address}, newHostDialer()
+	dialContext, cancelDials := context.WithCancel(t.context)
+	e, dialer := &endpoint{address: address, cancelDials: cancelDials}, newHostDialer()
 	dialer.lookupHost = func(ctx context.Context, host string) ([]string, error) {
 		return t.lookupEndpoint(ctx, p, host)
 	}
 	for connection := range e.clients {
 		e.clients[connection] = newHTTPClient(connection, func() (*tls.Conn, error) {
-			return t.dialProcess(t.context, dialer, p, bulkProtocol, address, true)
+			if err := p.endpointDials.Acquire(dialContext, 1); err != nil {
+				return nil, err
+			}
+			defer p.endpointDials.Release(1)
+			return t.dialProcess(dialContext, dialer, p, bulkProtocol, address, true)
 		})
 	}
 	return e

@@ -13,6 +13,8 @@ import (
 	"syscall"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"petrel.example/petrel/internal/peer/congestion"
 	"petrel.example/petrel/internal/peer/link"
 )
@@ -84,11 +86,14 @@ type peer struct {
 	// workerSockets have a worker at one end or both. They take no part in the choice of instance.
 	workerSockets map[*socket]struct{}
 	endpoints     map[string]*endpoint // By address.
+
+	endpointDials *semaphore.Weighted
 }
 
 func newPeer(index int, publicKey ed25519.PublicKey) *peer {
 	p := &peer{index: index, publicKey: publicKey, status: PeerStatus{Index: index}, sockets: map[*socket]struct{}{}}
 	p.workerSockets, p.endpoints = map[*socket]struct{}{}, map[string]*endpoint{}
+	p.endpointDials = semaphore.NewWeighted(maxEndpointDials)
 	p.replies.frames = newFrameQueue(queueLimits[Data])
 	for stream := range streamCount {
 		p.queues[stream] = newFrameQueue(queueLimits[stream])

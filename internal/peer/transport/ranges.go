@@ -47,10 +47,19 @@ func (t *Transport) isEndpointAllowed(ctx context.Context, p *peer, address neti
 	if kind == publicAddress || kind == unusableAddress {
 		return kind == publicAddress
 	}
-	host, _, _ := net.SplitHostPort(p.getStatus().rosterAddress)
-	rosterAddresses, _ := t.dialer.resolveHost(ctx, host) // After an error, no address has the kind.
-	return slices.ContainsFunc(rosterAddresses, func(text string) bool {
-		rosterAddress, _ := netip.ParseAddr(text)
-		return classifyAddress(rosterAddress) == kind
+	// A peer controls the DNS records of its host name, so that counts only if this operator's own address agrees.
+	rosterAddress := p.getStatus().rosterAddress
+	_, err := netip.ParseAddrPort(rosterAddress)
+	isTrusted := err == nil || t.hasAddressKind(ctx, t.config.Roster[t.config.Self-1].Address, kind)
+	return isTrusted && t.hasAddressKind(ctx, rosterAddress, kind)
+}
+
+// hasAddressKind reports whether any IP address of HOST:PORT is of kind.
+func (t *Transport) hasAddressKind(ctx context.Context, hostPort string, kind addressKind) bool {
+	host, _, _ := net.SplitHostPort(hostPort)
+	addresses, _ := t.dialer.resolveHost(ctx, host) // After an error, no address has the kind.
+	return slices.ContainsFunc(addresses, func(text string) bool {
+		address, _ := netip.ParseAddr(text)
+		return classifyAddress(address) == kind
 	})
 }

@@ -63,19 +63,33 @@ func (t *Transport) dialProcess(
 			s.Close()
 		}
 	}()
-	connection := tls.Client(s, t.newTLSConfig(protocol))
-	responder, instance, err := t.runHandshake(ctx, connection)
+	// A peer can announce any address. A wrong process must not get this one's certificate, or it
+	// would count the connection against this operator's limits.
+	config := t.newTLSConfig(protocol)
+	config.VerifyConnection = func(state tls.ConnectionState) error {
+		return t.checkResponder(state, p, address, expectsWorker)
+	}
+	connection := tls.Client(s, config)
+	_, instance, err := t.runHandshake(ctx, connection)
 	if err != nil {
 		return nil, err
 	}
-	if responder != p {
-		return nil, fmt.Errorf("operator %d answers at the address of operator %d", responder.index, p.index)
+	return connection, t.admitSocket(p, s, instance, true)
+}
+
+// checkResponder returns an error unless the process at address belongs to p, and has the expected role.
+func (t *Transport) checkResponder(state tls.ConnectionState, p *peer, address string, expectsWorker bool) error {
+	responder, instance, err := t.identifyPeer(state)
+	if err != nil {
+		return err
+	} else if responder != p {
+		return fmt.Errorf("operator %d answers at the address of operator %d", responder.index, p.index)
 	} else if isWorker := instance == workerInstance; isWorker != expectsWorker {
 		roles := map[bool]string{false: "the coordinator", true: "a worker"}
-		return nil, fmt.Errorf("%s of operator %d answers at %s, expected %s",
+		return fmt.Errorf("%s of operator %d answers at %s, expected %s",
 			roles[isWorker], p.index, address, roles[!isWorker])
 	}
-	return connection, t.admitSocket(p, s, instance, true)
+	return nil
 }
 
 // admitSocket registers an authenticated connection with the process instance of p.

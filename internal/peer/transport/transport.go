@@ -79,6 +79,7 @@ type Config struct {
 	Overrides map[int]string
 	// EndpointRanges holds the IP addresses at which peers' workers are dialled. If it is empty, those are the
 	// public addresses, and the loopback, link-local or private ones if the peer's roster address is of that kind.
+	// If that is a host name, this operator's roster address must be of that kind too.
 	EndpointRanges []netip.Prefix
 	// Receive is called with each frame, which it may keep. Calls for one sender
 	// and stream are sequential, and blocking slows only that stream. It must

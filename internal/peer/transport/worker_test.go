@@ -150,6 +150,7 @@ func TestEndpointRangesApplyToResolvedAddresses(t *testing.T) {
 	} {
 		config := newConfigs(2)[0]
 		config.Roster[1].Address, config.Overrides = "coordinator.test:1", map[int]string{2: test.endpointAddress + ":1"}
+		config.Roster[0].Address = config.Roster[1].Address
 		if test.ranges != "" {
 			config.EndpointRanges = []netip.Prefix{netip.MustParsePrefix(test.ranges)}
 		}
