@@ -65,9 +65,10 @@ type Request struct {
 }
 
 // Download completes the extents of file from all the peer's endpoints that own some of them, concurrently.
-// It fails with ErrSourceFailed if any of those does, unless the peer then announces another layout.
+// It fails with ErrSourceFailed if any of those does, unless the peer announces another layout before any byte
+// has arrived. That layout computes the file again, so only the caller can decide to keep the earlier bytes.
 func (d *Downloader) Download(ctx context.Context, file *File, request Request) error {
-	announcement := d.GetAnnouncement(request.Peer)
+	announcement, heldSize := d.GetAnnouncement(request.Peer), file.GetHeldSize()
 	for changeCount := 0; ; changeCount++ {
 		err := d.downloadFromLayout(ctx, file, request, announcement)
 		// A coordinator that serves its own files says when it has a new layout. A former worker may be gone.
@@ -76,7 +77,7 @@ func (d *Downloader) Download(ctx context.Context, file *File, request Request) 
 			return err
 		}
 		current, fetchErr := d.FetchAnnouncement(ctx, request.Peer)
-		if fetchErr != nil || isSameAnnouncement(current, announcement) {
+		if fetchErr != nil || isSameAnnouncement(current, announcement) || file.GetHeldSize() > heldSize {
 			return errors.Join(err, fetchErr)
 		}
 		announcement = current

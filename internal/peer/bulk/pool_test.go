@@ -272,6 +272,25 @@ func TestDownloadFollowsItsSourceToANewLayout(t *testing.T) {
 	}
 }
 
+// The new layout has computed the file again, so its bytes do not continue those of the former one.
+func TestDownloadDoesNotJoinTheBytesOfTwoLayouts(t *testing.T) {
+	operators, data := startOperators(t, []int{1, 1}, nil), drawBytes(listSize)
+	source, worker := operators[0], operators[1].workers[0]
+	source.writeList(drawBytes(listSize), 0, listColumnSize)
+	downloads, _ := operators[1].startDownloads(1, 0)
+	worker.list.WaitForSize(t.Context(), listColumnSize)
+	endFormerLayout := source.endLayout
+	source.formLayout(1, 1, 1)
+	source.writeList(data, 0, listSize)
+	endFormerLayout()
+	if err := downloads.Wait(); !errors.Is(err, ErrSourceFailed) || worker.list.GetHeldSize() != listColumnSize {
+		t.Errorf("error %v with %d bytes, expected ErrSourceFailed with one column", err, worker.list.GetHeldSize())
+	}
+	if count := len(worker.downloader.GetAnnouncement(1).Endpoints); count != 3 {
+		t.Errorf("the next download would use %d endpoints, expected 3", count)
+	}
+}
+
 func TestWaitingRequestsEndWithTheLayout(t *testing.T) {
 	for _, weights := range [][]int{nil, {1, 1}} {
 		for _, writtenSize := range []int64{0, listColumnSize} {
