@@ -11,7 +11,7 @@ type Exchanger interface {
 	// Exchange sends messages[k] to range k, and returns exactly one message from each range, its own included,
 	// or an error. Every range calls it once with the same step, which serves only that exchange. Different
 	// steps may run concurrently and in any order. The result may alias the messages of any range, so the
-	// ranges must not modify a message that they have sent or received, unless it is their own to themselves.
+	// ranges must not modify a message that they have sent, or a received one that another range also gets.
 	Exchange(ctx context.Context, step string, messages [][]byte) ([][]byte, error)
 }
 

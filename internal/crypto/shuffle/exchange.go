@@ -32,7 +32,11 @@ func (s *Shuffler) exchangeColumn(
 		return nil, err
 	}
 	output := s.buffers.acquire()
-	if err = s.unpackColumn(ctx, output, messages); err == nil {
+	err = s.unpackColumn(ctx, output, messages)
+	for _, message := range messages { // Each shows which output rows have come from its sender.
+		clearOnAllCores(message)
+	}
+	if err == nil {
 		_, err = part.Gather(ctx, step+"/unpacked", nil)
 	}
 	if err != nil {

@@ -154,6 +154,28 @@ func TestUnfinishedRangeSendsNothingAndNoRangeServes(t *testing.T) {
 	})
 }
 
+// Its sender and its order show from which range each output row has come.
+func TestReceivedColumnMessagesAreWiped(t *testing.T) {
+	var received sync.Map
+	s, input := newPooledShuffle(t, splitRows(600, 1, 1, 1)), drawList(600)
+	requireSuccess(t, runParts(t.Context(), s.ranges, func(ctx context.Context, part partition.Part) error {
+		// A message from another machine is a copy.
+		return s.shuffleRange(ctx, interceptMessages(part, nil, func(step string, messages [][]byte) (copies [][]byte) {
+			for _, message := range messages {
+				copies = append(copies, bytes.Clone(message))
+			}
+			received.Store(fmt.Sprint(step, " in range ", part.Index), copies)
+			return copies
+		}), cryptotest.OpenColumns(input))
+	}))
+	for name, messages := range received.Range {
+		data := slices.Concat(messages.([][]byte)...)
+		if strings.HasPrefix(name.(string), "shuffle/column/") && len(data) > 0 && slices.Max(data) != 0 {
+			t.Errorf("the messages of %s are not wiped", name)
+		}
+	}
+}
+
 // listSteps returns the steps of a successful job.
 func listSteps(t *testing.T, ranges partition.Partition, run func(context.Context, partition.Part) error) []string {
 	log := newMessageLog()
