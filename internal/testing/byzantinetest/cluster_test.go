@@ -71,10 +71,12 @@ type cluster struct {
 // startCluster returns a healthy cluster that has receipts for rowCount submissions with label 1.
 func startCluster(t *testing.T) *cluster { return startClusterWith(t, malicious) }
 
-// startClusterWith is startCluster with other malicious operators.
-func startClusterWith(t *testing.T, malicious []int) *cluster {
+// startClusterWith is startCluster with other malicious operators. Each of pooled has two workers.
+func startClusterWith(t *testing.T, malicious []int, pooled ...int) *cluster {
 	clustertest.SkipUnlessSampled(t)
-	t.Parallel()
+	if len(pooled) == 0 { // A round with several ranges needs all cores.
+		t.Parallel()
+	}
 	clusterSlots <- struct{}{}
 	t.Cleanup(func() { <-clusterSlots })
 	c := &cluster{T: t, malicious: malicious}
@@ -99,6 +101,11 @@ func startClusterWith(t *testing.T, malicious []int) *cluster {
 			Path:        fmt.Sprintf("%s/%d", path, member.Index),
 			Config:      operatordir.Config{APIListen: formatAddress(member.Index), PeerListen: member.PeerAddress, AdminListen: "127.0.0.1:0"},
 			IdentityKey: c.network.IdentityKeys[member.Index-1],
+		}
+		c.requireNoError(os.Mkdir(directory.Path, 0o700))
+		if offset := slices.Index(pooled, member.Index); offset >= 0 {
+			first := 2*operatorCount + 1 + 3*offset
+			c.startPool(member.Index, directory, formatAddress(first), formatAddress(first+1), formatAddress(first+2))
 		}
 		started := c.createOperator(member.Index, directory)
 		operators.Go(func() {
@@ -128,7 +135,6 @@ func (c *cluster) createNodes() {
 
 // createOperator writes the files that key generation leaves in directory.
 func (c *cluster) createOperator(index int, directory *operatordir.Directory) *operator.Operator {
-	c.requireNoError(os.Mkdir(directory.Path, 0o700))
 	c.requireNoError(store.Create(directory.GetPath(operatordir.DataName)))
 	c.requireNoError(keyfile.Create(directory.GetPath(operatordir.ShareKeyName), keyfile.Share, c.network.ShareKeys[index-1].Bytes(), ""))
 	c.requireNoError(os.WriteFile(directory.GetPath(operatordir.NetworkName), c.network.Encode(), 0o644))
@@ -151,7 +157,8 @@ func (c *cluster) createOperator(index int, directory *operatordir.Directory) *o
 // the operator unready and delays its other jobs, so no peer may cause it.
 func (c *cluster) newLogger(index int) *slog.Logger {
 	checkMessage := func(_ []string, attribute slog.Attr) slog.Attr {
-		if attribute.Equal(slog.String(slog.MessageKey, "cascade job failed")) && slices.Contains(c.honest, index) {
+		if attribute.Equal(slog.String(slog.MessageKey, "cascade job failed")) && slices.Contains(c.honest, index) &&
+			!c.nodes[index].hasLostWorker.Load() {
 			c.Errorf("a job of the honest operator %d has failed", index)
 		}
 		return attribute

@@ -58,16 +58,19 @@ func (c *cluster) injectChain(chain *testnet.Transcript) {
 	}
 }
 
-// requestShares has the malicious operators ask everybody for all shares of chain, and then pass their messages through rewrite.
-func (c *cluster) requestShares(chain protocol.Hash, rewrite func(machine.Message) machine.Message) {
+// requestShares has the malicious operators ask everybody for all shares of chains, and then pass their messages through rewrite.
+func (c *cluster) requestShares(rewrite func(machine.Message) machine.Message, chains ...protocol.Hash) {
 	var everybody machine.OperatorSet
 	for _, index := range testnet.ListOperators(operatorCount) {
 		everybody.Add(index)
 	}
 	addRequests := newRewriter(func(status gossip.Status) machine.Message {
 		status.PlainSharers = everybody
-		for slice := range operatorCount {
-			status.Requests = append(slices.Clip(status.Requests), gossip.ShareRequest{Chain: chain, Slice: slice})
+		status.Requests = slices.Clip(status.Requests)
+		for _, chain := range chains {
+			for slice := range operatorCount {
+				status.Requests = append(status.Requests, gossip.ShareRequest{Chain: chain, Slice: slice})
+			}
 		}
 		return status
 	})
@@ -161,7 +164,7 @@ func TestOnlyGatedChainGetsShares(t *testing.T) {
 			// No chain can finish, so the operators keep working on all that they accept.
 			all := testnet.ListOperators(operatorCount)
 			c.setRewriter(all, dropCheckShares)
-			c.requestShares(last.ID(), dropCheckShares)
+			c.requestShares(dropCheckShares, last.ID())
 			c.injectChain(chain)
 			byteCount := c.startShareDownloads(last.ID())
 			c.closeRound(1)
@@ -206,14 +209,14 @@ func TestUndecidedSetGetsNoShare(t *testing.T) {
 	c.waitForEach(c.honest, "a verified chain over the proposed input set", c.hasVerifiedChain)
 	records := c.listRecords()
 	chain := records[slices.IndexFunc(records, func(record recordlog.Record) bool { return record.Proof != nil })].Proof.Chain
-	c.requestShares(chain, dropCommits)
+	c.requestShares(dropCommits, chain)
 	byteCount := c.startShareDownloads(chain)
 	c.waitForStatuses()
 	if count := byteCount.Load(); count > 0 {
 		t.Errorf("%d bytes of shares were fetched before the decision", count)
 	}
 	c.expectUnreadableShares(chain)
-	c.requestShares(chain, func(message machine.Message) machine.Message { return message })
+	c.requestShares(func(message machine.Message) machine.Message { return message }, chain)
 	c.setRewriter(c.honest, nil)
 	c.expectOutputs(1, c.payloads) // It fails for a share that precedes the decision.
 	c.waitUntil("the bytes of a share", func() bool { return byteCount.Load() > 0 })

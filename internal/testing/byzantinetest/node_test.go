@@ -2,6 +2,7 @@ package byzantinetest
 
 import (
 	"sync"
+	"sync/atomic"
 
 	"petrel.example/petrel/internal/machine"
 	"petrel.example/petrel/internal/machine/cascade"
@@ -19,6 +20,9 @@ type node struct {
 	uploader bulk.Uploader
 	dataPath string
 	peers    map[int]*node // By roster index.
+	// workers is empty for a single process. The behaviour does not apply to the files of workers.
+	workers       []*poolWorker
+	hasLostWorker atomic.Bool
 
 	mutex     sync.Mutex
 	behaviour behaviour
