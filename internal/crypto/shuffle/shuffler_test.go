@@ -8,7 +8,9 @@ import (
 	"math"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
 
 	"petrel.example/petrel/internal/crypto/batch"
 	"petrel.example/petrel/internal/crypto/cryptotest"
@@ -270,26 +272,29 @@ func TestWrongRowCountsAndPositionsAreRefused(t *testing.T) {
 
 func TestColumnStaysValidDuringTheNextOne(t *testing.T) {
 	const rowCount = 5
-	reached := make(chan struct{})
-	source := readerFunc(func(data []byte, offset int64) (int, error) {
-		if clear(data); offset == 2*rowCount*elgamal.PointSize {
-			close(reached)
-		}
-		return len(data), nil
-	})
-	shuffler, errStop := newShuffler(t, newFullPool(t, rowCount), rowCount), errors.New("injected write error")
-	err := shuffler.ShuffleColumns(t.Context(), elgamal.NewColumns(source, rowCount, elgamal.ColumnCount), func(column int, rows []byte) error {
-		if column == 0 {
+	pads, list := newFullPool(t, rowCount), make([]byte, rowCount*elgamal.RowSize)
+	synctest.Test(t, func(t *testing.T) {
+		var readSize atomic.Int64
+		input := elgamal.NewColumns(countingReader{bytes.NewReader(list), &readSize}, rowCount, elgamal.ColumnCount)
+		var written []byte
+		err := newShuffler(t, pads, rowCount).ShuffleColumns(t.Context(), input, func(column int, rows []byte) error {
+			synctest.Wait() // The next column is then finished.
+			if expected := min(column+2, elgamal.ColumnCount) * len(rows); readSize.Load() != int64(expected) {
+				t.Errorf("%d bytes were read during the write of column %d, expected %d", readSize.Load(), column, expected)
+			}
+			written = append(written, rows...)
 			return nil
+		})
+		if requireSuccess(t, err); !slices.Equal(decryptSorted(written), decryptSorted(list)) {
+			t.Error("a column has overwritten its predecessor")
 		}
-		expected := bytes.Clone(rows)
-		<-reached
-		if !bytes.Equal(rows, expected) {
-			t.Error("column 2 has overwritten column 1")
-		}
-		return errStop
 	})
-	if !errors.Is(err, errStop) {
+}
+
+func TestFailedWriteEndsTheShuffle(t *testing.T) {
+	errWrite := errors.New("injected write error")
+	shuffler, input := newShuffler(t, shuffle.NewPool(publicKey), 5), cryptotest.OpenColumns(drawList(5))
+	if err := shuffler.ShuffleColumns(t.Context(), input, func(int, []byte) error { return errWrite }); err != errWrite {
 		t.Errorf("ShuffleColumns returned %v, expected the error of write", err)
 	}
 }

@@ -69,3 +69,18 @@ func TestCatchUpEndsWithTheReleaseOfItsLastStep(t *testing.T) {
 		}
 	}
 }
+
+// The clock does not run, as in a paused process.
+func TestPauseDuringASyncIsNoHungDisk(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		records := blockingStore{make(chan error)}
+		loop := &Loop{committer: newCommitter(records, runclock.New(), newPeerLimits(3))}
+		go loop.committer.run(t.Context(), Handlers{ObserveSync: func(time.Duration) {}})
+		loop.committer.queueStep(t.Context(), step{Effects: machine.Effects{Writes: []machine.Write{{}}}})
+		time.Sleep(time.Hour)
+		if loop.IsSyncHung() {
+			t.Errorf("the sync has taken %v, expected the pause not to count", loop.GetSyncTime())
+		}
+		records.results <- store.ErrFailed
+	})
+}

@@ -67,6 +67,19 @@ func TestPauseOfTheProcessIsNoFault(t *testing.T) {
 	})
 }
 
+func TestPauseOfTheProcessClearsNoFault(t *testing.T) {
+	for _, isProbe := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			n, _ := newReadyNode()
+			n.runFor(map[bool]*runclock.Stopwatch{false: n.stallTime, true: n.disks.probeTime}[isProbe], maxRoundTime+1)
+			time.Sleep(time.Hour)
+			if actual := n.GetReadiness(); actual.State != wire.StateHalted {
+				t.Errorf("isProbe %t: readiness %+v after the pause, expected halted", isProbe, actual)
+			}
+		})
+	}
+}
+
 func TestEachConditionHasItsReasonAndLeavesTheMargin(t *testing.T) {
 	noSpace := &fs.PathError{Op: "write", Path: "/private/path", Err: syscall.ENOSPC}
 	failDownload := func(cause error) func(*node, *replica.Status) {

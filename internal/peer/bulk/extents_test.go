@@ -182,3 +182,16 @@ func TestStoreRefusesExtentsThatItDoesNotOwn(t *testing.T) {
 		t.Errorf("error %v with %d bytes held, expected ErrRefused and none", err, file.GetHeldSize())
 	}
 }
+
+func TestPrefixReadWaitsForAllEarlierOwnedBytes(t *testing.T) {
+	file := newStore(t).Open(testName, 1000, newStripes(100, 64, 500, 2))
+	cancelled, cancel := context.WithCancel(t.Context())
+	cancel()
+	for index, e := range []extent.Extent{{Start: 600, End: 602}, {Start: 101, End: 164}, {Start: 100, End: 101}} {
+		cryptotest.Must(file.WriteAt(make([]byte, e.GetSize()), e.Start))
+		_, err := file.NewPrefixReader(cancelled).ReadAt(make([]byte, 1), 601)
+		if expected := []error{context.Canceled, context.Canceled, nil}[index]; err != expected {
+			t.Errorf("error %v after the bytes %v, expected %v", err, e, expected)
+		}
+	}
+}

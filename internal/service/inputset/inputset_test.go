@@ -10,6 +10,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"reflect"
 	"slices"
 	"strings"
 	"syscall"
@@ -261,6 +262,10 @@ func checkInputCounts(t *testing.T, lastMarker protocol.Marker, expectedCounts .
 	}
 	if len(service.source.ids) != 0 {
 		t.Errorf("after Forget, the cache has %d batches", len(service.source.ids))
+	}
+	service.distributor.Load().Flush(t.Context())
+	if size := reflect.ValueOf(f.workers[0]).Elem().FieldByName("cache").Elem().FieldByName("bodySize").Int(); size != 0 {
+		t.Errorf("after Forget, the worker has %d bytes of bodies", size)
 	}
 }
 

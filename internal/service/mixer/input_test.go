@@ -23,3 +23,18 @@ func TestHintIsCheckedOnlyWhenComplete(t *testing.T) {
 		}
 	}
 }
+
+// The check's timing reveals weights, so the hint's author must have no byte left to choose.
+func TestHintOfARangeIsNotCheckedWithAGap(t *testing.T) {
+	store := cryptotest.Must(bulk.NewStore(t.TempDir()))
+	defer store.Close()
+	extents := extent.Set{{Start: 0, End: 64}, {Start: 96, End: 160}}
+	w, first, hint := new(Worker), new(workFile), &workFile{File: store.Open(bulk.Name{Round: 1}, 192, extents)}
+	first.inputSum.Store(new(shuffle.InputSum))
+	for index, e := range []extent.Extent{{Start: 96, End: 160}, {Start: 1, End: 64}, {Start: 0, End: 1}} {
+		cryptotest.Must(hint.WriteAt(make([]byte, e.GetSize()), e.Start))
+		if isFound := w.findHint(first, hint) != nil; isFound != (index == 2) {
+			t.Errorf("isFound is %t after the bytes %v", isFound, e)
+		}
+	}
+}
