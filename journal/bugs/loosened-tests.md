@@ -39,4 +39,5 @@ Times are simulated. "Read" means that the test's source was read, and its old f
 | The forced order of the unsigned-list test | Read: it forces the redo that its assertions are about. In the other order there is no second list to compare. | As strict |
 | The later injection of `FuzzPeerMessage` | Read: no frame arrives before the proposal, and no header before the decision. The model's signatures can be forged, so an earlier frame could certify anything. | Open |
 | Stale runs of 100,000 seeds and of the whole race suite; rules with only a unit test; Windows | Not repeated for this release | Open |
+| The scenario `early restarts do not readmit blocked operators`, which fb4cd88 gave another seed and slower restarts | Run: the first form is unpublished after 180 s, by [an open bug](restarts-in-turn-block-round.md). | An expected failure in `TestReplacedScenarioMeetsItsLimit` |
 | The stolen-key procedure | Read: `opstest` runs a handover that replaces one identity key, and the replacement of an issuer, in separate tests. Run: an independent model tester did both together once, without a thief, alerts or a payout worker. | Open as a whole |

@@ -48,7 +48,8 @@ func TestSharedCoresExplainAShortSilence(t *testing.T) {
 func TestSharedCoresStartNoDiagnosis(t *testing.T) {
 	r := newRoundOnSharedCores()
 	r.runFor(time.Minute)
-	if r.fixture.jobs = r.env.TakeEffects().Jobs; countJobs[job.Probe](r.fixture) != 0 {
+	r.fixture.jobs = r.env.TakeEffects().Jobs
+	if countJobs[job.Probe](r.fixture)+countJobs[job.MeasureSpeed](r.fixture) != 0 {
 		t.Error("a round that is as slow as the quorum's processors was diagnosed")
 	}
 }

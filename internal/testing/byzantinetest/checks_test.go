@@ -50,9 +50,6 @@ func (c *cluster) expectOutputs(round uint64, payloads []protocol.Payload) *veri
 	submissions, err := os.ReadFile(filepath.Join(directory, protocol.SubmissionsFile))
 	c.requireNoError(err)
 	_, report.inputList = (&testnet.Transcript{Files: map[string][]byte{protocol.SubmissionsFile: submissions}}).GetNextStage(1)
-	if slices.ContainsFunc(c.nodes[1:], func(n *node) bool { return len(n.workers) > 0 }) {
-		c.addTranscriptFiles(directory)
-	}
 	c.checkShares(report)
 	latency := time.Since(c.network.Cutoff(round)) + time.Duration(c.clockOffset.Load())
 	c.Logf("round %d: %v after cutoff, view %d, shufflers %v", round, latency.Round(100*time.Millisecond), report.Records.Decision.View, report.Shufflers)

@@ -92,7 +92,7 @@ func startClusterWith(t *testing.T, malicious []int, pooled ...int) *cluster {
 		}
 	})
 
-	c.createNodes()
+	c.createNodes(pooled)
 	var operators sync.WaitGroup
 	path := t.TempDir()
 	t.Cleanup(operators.Wait)
@@ -122,10 +122,10 @@ func startClusterWith(t *testing.T, malicious []int, pooled ...int) *cluster {
 	return c
 }
 
-func (c *cluster) createNodes() {
+func (c *cluster) createNodes(pooled []int) {
 	all := map[int]*node{}
 	for index := 1; index <= operatorCount; index++ {
-		all[index] = new(node)
+		all[index] = &node{isPool: slices.Contains(pooled, index)}
 	}
 	for index, n := range all {
 		c.nodes[index], n.peers = n, maps.Clone(all)

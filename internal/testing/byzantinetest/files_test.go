@@ -37,7 +37,23 @@ func (n *node) wrapOutput(file job.File, stored io.Writer) io.Writer {
 	defer n.mutex.Unlock()
 	observed := &observedFile{File: file, node: n, stored: stored.(*bulk.File)}
 	n.files = append(n.files, observed)
+	if producer := n.peers[file.Operator]; producer != nil && producer.isPool {
+		go n.keepDownload(observed.stored)
+	}
 	return observed
+}
+
+// keepDownload copies a file once it is complete. No hook sees what the workers of its producer write.
+func (n *node) keepDownload(file *bulk.File) {
+	if file.WaitForSize(context.Background(), file.Size) != nil {
+		return // The file was removed.
+	}
+	content := make([]byte, file.Size)
+	if _, err := file.NewReader(context.Background()).ReadAt(content, 0); err == nil {
+		n.mutex.Lock()
+		defer n.mutex.Unlock()
+		n.downloads = append(n.downloads, content)
+	}
 }
 
 func (f *observedFile) Write(data []byte) (int, error) {
@@ -130,6 +146,9 @@ func (c *cluster) listContents() map[protocol.Hash][]byte {
 		n.mutex.Lock()
 		for _, file := range n.files {
 			contents[contenthash.Sum(file.written)] = file.written
+		}
+		for _, content := range n.downloads {
+			contents[contenthash.Sum(content)] = content
 		}
 		n.mutex.Unlock()
 	}

@@ -20,7 +20,8 @@ type node struct {
 	uploader bulk.Uploader
 	dataPath string
 	peers    map[int]*node // By roster index.
-	// workers is empty for a single process. The behaviour does not apply to the files of workers.
+	// The behaviour does not apply to the files of a pool's workers.
+	isPool        bool
 	workers       []*poolWorker
 	hasLostWorker atomic.Bool
 
@@ -28,6 +29,7 @@ type node struct {
 	behaviour behaviour
 	messages  []machine.Message // Before they were rewritten.
 	files     []*observedFile
+	downloads [][]byte // The complete files of pools.
 }
 
 // behaviour is a deviation from the protocol. The zero value is honest.

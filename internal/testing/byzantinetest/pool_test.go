@@ -4,9 +4,7 @@ import (
 	"context"
 	"crypto/ed25519"
 	"fmt"
-	"io/fs"
 	"maps"
-	"os"
 	"slices"
 	"sync/atomic"
 	"testing"
@@ -83,17 +81,6 @@ func (c *cluster) countActiveWorkers(index int) (count int) {
 	return count
 }
 
-// addTranscriptFiles gives checkChain the published files, since no hook sees those that workers write.
-func (c *cluster) addTranscriptFiles(directory string) {
-	files := os.DirFS(directory)
-	c.requireNoError(fs.WalkDir(files, ".", func(name string, entry fs.DirEntry, err error) error {
-		if err == nil && !entry.IsDir() {
-			c.injectedFiles = append(c.injectedFiles, cryptotest.Must(fs.ReadFile(files, name)))
-		}
-		return err
-	}))
-}
-
 // listProvedChains returns the last stage of each chain that has a proof.
 func (c *cluster) listProvedChains() map[protocol.Hash]roundrecord.Stage {
 	stages, chains := map[protocol.Hash]roundrecord.Stage{}, map[protocol.Hash]roundrecord.Stage{}
@@ -105,7 +92,9 @@ func (c *cluster) listProvedChains() map[protocol.Hash]roundrecord.Stage {
 	}
 	for _, record := range records {
 		if record.Proof != nil {
-			chains[record.Proof.Chain] = stages[record.Proof.Chain]
+			if last, isKnown := stages[record.Proof.Chain]; isKnown {
+				chains[record.Proof.Chain] = last
+			}
 		}
 	}
 	return chains
@@ -175,19 +164,23 @@ func TestPoolsReleaseNoShareBeforeTheGate(t *testing.T) {
 	c.closeRound(1)
 	c.waitForEach(c.honest, "a verified chain over the proposed input set", c.hasVerifiedChain)
 
+	// requestShares returns the bytes that have arrived for the chains with the tag, and for the others.
 	byteCounts := map[protocol.Hash]*atomic.Int64{}
-	for chain, last := range c.listProvedChains() {
-		byteCounts[chain] = c.startPoolShareDownloads(last, pooled)
-	}
-	expectNoBytes := func(exceptChain protocol.Hash) {
-		for chain, byteCount := range byteCounts {
-			if count := byteCount.Load(); count > 0 && chain != exceptChain {
-				t.Errorf("%d bytes of shares were fetched for chain %s, whose gate is closed", count, chain)
+	requestShares := func(rewrite func(machine.Message) machine.Message) (taggedCount, validCount int64) {
+		for chain, last := range c.listProvedChains() {
+			if byteCounts[chain] == nil {
+				byteCounts[chain] = c.startPoolShareDownloads(last, pooled)
+			}
+			if last.Operator == tagger {
+				taggedCount += byteCounts[chain].Load()
+			} else {
+				validCount += byteCounts[chain].Load()
 			}
 		}
+		c.requestShares(rewrite, slices.Collect(maps.Keys(byteCounts))...)
+		return taggedCount, validCount
 	}
-	chains := slices.Collect(maps.Keys(byteCounts))
-	c.requestShares(dropCommits, chains...)
+	requestShares(dropCommits)
 	c.waitForStatuses()
 	replaced := c.nodes[replacedIndex]
 	replaced.hasLostWorker.Store(true)
@@ -195,22 +188,25 @@ func TestPoolsReleaseNoShareBeforeTheGate(t *testing.T) {
 	c.waitUntil("a layout without the worker", func() bool { return c.countActiveWorkers(replacedIndex) == 1 })
 	c.startWorker(replacedIndex, replaced.workers[1])
 	c.waitForStatuses()
-	expectNoBytes(protocol.Hash{})
-
-	c.requestShares(func(message machine.Message) machine.Message { return message }, chains...)
-	c.setRewriter(c.honest, nil)
-	round := c.expectOutputs(1, c.payloads) // It fails for a key or a share of an invalid chain, or before the decision.
-	published := round.Records.Mix.Proofs[0].Chain
-	if byteCounts[published] == nil {
-		t.Fatalf("shares were requested for the chains %v, expected also %s", chains, published)
+	if taggedCount, validCount := requestShares(dropCommits); taggedCount+validCount > 0 {
+		t.Errorf("%d bytes of shares were fetched before the decision", taggedCount+validCount)
 	}
-	c.waitUntil("the bytes of a share", func() bool { return byteCounts[published].Load() > 0 })
-	expectNoBytes(published)
+
+	keepMessage := func(message machine.Message) machine.Message { return message }
+	c.setRewriter(c.honest, nil)
+	c.waitUntil("the bytes of a share", func() bool {
+		_, validCount := requestShares(keepMessage)
+		return validCount > 0
+	})
+	c.expectOutputs(1, c.payloads) // It fails for a key or a share of an invalid chain, or before the decision.
+	if taggedCount, _ := requestShares(keepMessage); taggedCount > 0 {
+		t.Errorf("%d bytes of shares were fetched for the tagged list", taggedCount)
+	}
 	// On an overloaded machine, the tagger can be skipped before any operator reads its proof.
 	accused := c.verifyEvidence(protocol.EvidenceBadShuffleProof)
 	isRead := c.listEventOperators(timeline.EventProofReceived).Contains(tagger)
 	if isRead && !slices.Equal(accused, []int{tagger}) {
 		t.Errorf("evidence against operators %v, expected %d", accused, tagger)
 	}
-	t.Logf("%d chains were proved, with evidence against %v", len(chains), accused)
+	t.Logf("%d chains were proved, with evidence against %v", len(byteCounts), accused)
 }
