@@ -114,6 +114,8 @@ Each file in [bugs/](bugs) records one bug: its finder, symptom, cause, fix, cos
 | [integrity-review](reviews/integrity-review.md) | Can a wrong output pass a verifier? |
 | [privacy-review](reviews/privacy-review.md) | Can four operators trace a row? |
 | [savings-review](reviews/savings-review.md) | Do the optimizations of release 0.3.0 weaken the gate? |
+| [pools](reviews/pools.md) | Can four operators get a share from a pool, learn its permutation, or stall it? |
+| [replaced-tests-0.5](reviews/replaced-tests-0.5.md) | Is every test that changed after release 0.4.0 as strict? |
 | [stall-review](reviews/stall-review.md) | Can a round stall, exceed its bound or exclude an honest operator? |
 | [on-time-review](reviews/on-time-review.md) | Can a submission with a receipt before the cutoff miss its round? |
 | [assumptions-review](reviews/assumptions-review.md) | Do the state machines' assumptions hold? |

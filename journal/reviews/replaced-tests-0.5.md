@@ -1,0 +1,45 @@
+# Is every test that changed after release 0.4.0 as strict?
+
+A model that wrote none of the changes compared each test, helper and test constant of commit 0de9c9d with its successor, by name and across moved files.
+**The last commit covered is 5d07bb7.** Tests that were both added and changed since 0de9c9d were checked only where a commit's subject said so. Unless a row says "run", the verdict comes from reading.
+
+## Strictness that was lost
+
+| Test | Loss | Now |
+|---|---|---|
+| `bulk.TestReadWaitsForAllEarlierBytes` | Deleted, although the check row's sum depended on it. Run: [a bug](../bugs/withheld-plaintexts-block-sums.md). | `TestPrefixReadWaitsForAllEarlierOwnedBytes` |
+| The scenario `early restarts do not readmit blocked operators` | It got another seed and slower restarts after it failed. Run: its first form is unpublished after 180 s. | An expected failure of [loosened tests](../bugs/loosened-tests.md) |
+| `shuffle.TestColumnStaysValidDuringTheNextOne` | It checked one column, when the next had only been read. Run: it found a buffer that is recycled too early in 8 of 20 runs. | All columns, once the next is finished: 15 of 20 |
+| `operator.TestFaultTimersCountOnlyRunningTime` | Nothing checked that a fault outlasts a pause, or that a pause is no hung sync. | `TestPauseOfTheProcessClearsNoFault`, `TestPauseDuringASyncIsNoHungDisk` |
+| `inputset.checkInputCounts` | It no longer checked that publication frees the bodies, which moved to the workers. | It checks the worker. |
+| `cascade.TestSharedCoresStartNoDiagnosis` | It counted probes, which a diagnosis may omit. | It counts processor tests too. |
+
+One check has no successor: that the previous release refuses an upgraded data directory. The store's format is still 4, so release 0.4.0 does not refuse it.
+
+## As strict, or stricter
+
+| Tests | Successor |
+|---|---|
+| `FindMirror`, `DocumentedTestsExist`, `FuzzParseRange`, `SortOutputsMatchesPlainSort` | `ResolveMirror`, `doctest`, `FuzzParseExtents`, `outputsort`. The sort's empty case is gone, because an empty round sorts nothing. |
+| `NoColumnIsShuffledTwice`, `DiscardWipes`, `RedoUsesNewPads` | The same properties through `ShuffleColumns`, which has no order of calls to violate. A failed shuffle's secrets now last until `Discard`, which the mixer calls at once. |
+| The other tests of `shuffle`, and the fixtures of `mixer` and `admission` | The same assertions, most also on several ranges |
+| The prefix, part and warm-up tests of `bulk` | Exact bytes and exact request counts |
+| Two slow plans of `one-failure` | Regular plans, with the family's limit |
+| Five tests of moving faults and slowdowns | The same plans and limits in `scenarios.jsonl`. The families' limits, the score and the seed counts without `-short` are unchanged. |
+| Expected failures | Each names its error now. Three became assertions of accepted limits, and the refused payload a regular test. |
+| The stored cluster of 0.1.0 | One of each of four releases |
+| The link's rate controllers | The same values, some as literals |
+| Payouts, in Go and TypeScript | The same cases, most also with an outbox. The wallet example no longer fails each statement of the library's loop, which `client/payout` does. |
+
+## What they tested was removed
+
+| Tests | Removed behaviour |
+|---|---|
+| Rolling upgrades, version negotiation, plain shares for old peers, witnesses without an order, operators without a speed report | Earlier peer protocols. `TestUpgradeFromPreviousReleaseLosesNothing` stops all operators under load. |
+| Waiting for a marker, and `--marker` | Markers are approved at once. The counts across the change are still checked. |
+| The old rules of `promisecheck` | It checks only networks with the on-time marker. |
+| The members of the outputs state | Release 0.3.0 need not read a new state. An old state still resumes. |
+| `elgamal`'s two cache limits | The mixer decides by its memory limit, in `TestCachesFollowTheMemoryLimit`. |
+| A failed statement and a savepoint on SQLite | They tested the guard for drivers without commit hooks, which are now refused. |
+| `max_round_size` of at most 2,000,000 | The format's limit applies. |
+| A peer counts as stopped only if nobody hears it | Two operators may now hear it, and the test has both sides of that limit. |
