@@ -8,7 +8,6 @@ import (
 	"strings"
 	"sync/atomic"
 
-	"petrel.example/petrel/internal/fetch"
 	"petrel.example/petrel/protocol"
 )
 
@@ -30,16 +29,14 @@ func ParseEntries(text []byte, network *protocol.Network) (entries Entries, err 
 
 // balancer does what a pool's load balancer would, without a process through which all submissions pass.
 type balancer struct {
-	*http.Transport
+	*inlineTransport
 	workers      map[string][]string // By the host of an operator's API URL.
 	requestCount atomic.Uint64
 }
 
 // NewTransport returns a client transport that sends each operator's submissions to its entries in turn, over plain HTTP.
 func (e Entries) NewTransport(network *protocol.Network) http.RoundTripper {
-	b := &balancer{Transport: fetch.NewTransport(), workers: map[string][]string{}}
-	// The receipts of a batch free their connections together, and the next requests need them all again.
-	b.MaxIdleConnsPerHost = maxRunningRequests
+	b := &balancer{inlineTransport: newInlineTransport(), workers: map[string][]string{}}
 	for _, operator := range network.Operators {
 		if apiURL, err := url.Parse(operator.APIURL); err == nil {
 			b.workers[apiURL.Host] = e[operator.Index]
@@ -55,5 +52,5 @@ func (b *balancer) RoundTrip(request *http.Request) (*http.Response, error) {
 		request.Host = workers[b.requestCount.Add(1)%uint64(len(workers))]
 		request.URL = &url.URL{Scheme: "http", Host: request.Host, Path: request.URL.Path[pathStart:]}
 	}
-	return b.Transport.RoundTrip(request)
+	return b.inlineTransport.RoundTrip(request)
 }
