@@ -46,7 +46,7 @@ Exit codes: 0 success, 1 a check failed or a request was refused,
 		newStatusCommand(),
 		newTraceCommand(),
 	)
-	root.AddCommand(newVersionCommand(), newStreamRoundCommand())
+	root.AddCommand(newVersionCommand(), newStreamRoundCommand(), newStreamSignaturesCommand())
 	return root
 }
 

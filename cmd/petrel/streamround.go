@@ -3,10 +3,8 @@ package main
 import (
 	"cmp"
 	"context"
-	"encoding/binary"
 	"encoding/json"
 	"io"
-	"slices"
 	"sync"
 
 	"github.com/spf13/cobra"
@@ -19,12 +17,8 @@ import (
 	"petrel.example/petrel/protocol"
 )
 
-// streamVersion names the request and the messages. sdk/typescript/src/node/native-verifier.ts is the other side.
-const streamVersion = 1
-
-// streamRequest is the JSON document on standard input. Its sender checks the header chain and the issuers.
+// streamRequest comes from sdk/typescript/src/node/native-verifier.ts, which checks the header chain and the issuers.
 type streamRequest struct {
-	Version    int                   `json:"version"`
 	Network    json.RawMessage       `json:"network"`
 	Amendments wire.Amendments       `json:"amendments"` // They can change the operators' addresses.
 	Header     protocol.SignedHeader `json:"header"`
@@ -46,11 +40,8 @@ func newStreamRoundCommand() *cobra.Command {
 		Args:   cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			var request streamRequest
-			if err := json.NewDecoder(command.InOrStdin()).Decode(&request); err != nil {
-				return newUsageError("the request on standard input: %w", err)
-			} else if request.Version != streamVersion {
-				return newUsageError("the request has version %d, expected %d: use the petrel-sdk of this release",
-					request.Version, streamVersion)
+			if _, err := readSDKRequest(command.InOrStdin(), &request); err != nil {
+				return err
 			}
 			ctx, cancel := context.WithCancel(command.Context())
 			go func() {
@@ -112,15 +103,8 @@ func (s *roundStream) writeRanges(ctx context.Context, lists transcript.Lists) e
 	return nil
 }
 
-// writeMessage writes the sizes of the JSON text and of payloads, each in four big-endian bytes, and then both.
 func (s *roundStream) writeMessage(message any, payloads []byte) error {
-	text, err := json.Marshal(message)
-	if err != nil {
-		return err
-	}
-	prefix := binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(nil, uint32(len(text))), uint32(len(payloads)))
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	_, err = s.output.Write(slices.Concat(prefix, text, payloads))
-	return err
+	return writeSDKMessage(s.output, message, payloads)
 }

@@ -4,7 +4,10 @@ package main
 
 import (
 	"context"
+	"encoding/json"
 	"fmt"
+	"os"
+	"path/filepath"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -43,6 +46,9 @@ func (b *bench) timeBackend(ctx context.Context, petrel *client.Client, database
 	if _, err := db.ExecContext(ctx, fmt.Sprintf(walletSchema, len(submissions))); err != nil {
 		return result, err
 	}
+	if *backendName == typescriptName {
+		return b.timeTypeScriptBackend(ctx, database, submissions)
+	}
 	store, err := sqlstore.OpenOutbox(ctx, db, sqlstore.PostgreSQL)
 	if err != nil {
 		return result, err
@@ -77,4 +83,31 @@ func (b *bench) timeBackend(ctx context.Context, petrel *client.Client, database
 	rate := float64(len(submissions)) / time.Since(start).Seconds()
 	slices.Sort(latencies)
 	return chargeResult{rate, latencies[len(latencies)/2], latencies[len(latencies)*99/100]}, err
+}
+
+// timeTypeScriptBackend exchanges the submissions through a file, which the program overwrites with the signed ones.
+func (b *bench) timeTypeScriptBackend(ctx context.Context, database string,
+	submissions []*protocol.Submission) (result chargeResult, err error) {
+	path, encoded := filepath.Join(filepath.Dir(b.executablePath), "submissions.bin"), []byte{}
+	for _, submission := range submissions {
+		encoded = append(encoded, submission[:]...)
+	}
+	if err := os.WriteFile(path, encoded, 0o600); err != nil {
+		return result, err
+	}
+	defer os.Remove(path)
+	command := b.newProgramCommand(ctx, database,
+		"node", "sdk/typescript/bench/wallet-backend.js", path, fmt.Sprint(*callerCount), fmt.Sprint(*requestRate))
+	command.Stdout = nil
+	output, err := command.Output()
+	if err != nil {
+		return result, err
+	} else if encoded, err = os.ReadFile(path); err != nil {
+		return result, err
+	}
+	for index, submission := range submissions {
+		copy(submission[:], encoded[index*protocol.SubmissionSize:])
+	}
+	err = json.Unmarshal(output, &result)
+	return result, err
 }

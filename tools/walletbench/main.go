@@ -33,6 +33,7 @@ var (
 	printsJSON    = pflag.Bool("json", false, "print the report as JSON")
 	workerNames   = pflag.StringSlice("worker", []string{"go"}, "the workers to time: go, callback (one statement for each output), "+
 		"typescript, or the path of a program that takes PETREL_NETWORK and DATABASE_URL")
+	backendName   = pflag.String("backend", "go", "the back end to time: go or typescript")
 	repeatCount   = pflag.Int("repeat", 1, "the number of times to run the verification and each worker")
 	callerCount   = pflag.Int("callers", 4000, "the most requests that the back end has open")
 	requestRate   = pflag.Int("rate", 0, "requests a second to the back end (default: each caller sends when it is answered)")
@@ -66,6 +67,8 @@ func main() {
 		err = runDelayProxy(pflag.Arg(0), *databaseDelay)
 	case *childRole != "":
 		err = runChild(ctx, *childRole)
+	case *backendName != "go" && *backendName != typescriptName:
+		err = fmt.Errorf("--backend is %q, expected go or typescript", *backendName)
 	case pflag.NArg() > 0 || len(*workerNames) == 0 || min(*rowCount, *repeatCount, *callerCount) < 1 || *databaseDelay < 0:
 		err = errors.New("expected no argument, a --worker, and positive values of --rows, --repeat and --callers")
 	default:

@@ -16,9 +16,10 @@ import (
 )
 
 const (
-	verifierName = "verifier"
-	runDatabase  = "run"
-	pollInterval = 10 * time.Millisecond
+	verifierName   = "verifier"
+	typescriptName = "typescript"
+	runDatabase    = "run"
+	pollInterval   = 10 * time.Millisecond
 )
 
 // runResult is one run of the verifier or of a worker. Each time counts from the start of its process.
@@ -52,11 +53,15 @@ func (b *bench) newCommand(ctx context.Context, name string) *exec.Cmd {
 	switch name {
 	case verifierName, "go", "callback":
 		arguments = []string{"/proc/self/exe", "--child", name}
-	case "typescript":
+	case typescriptName:
 		arguments = []string{"node", "sdk/typescript/bench/wallet-worker.js"}
 	}
+	return b.newProgramCommand(ctx, runDatabase, arguments...)
+}
+
+func (b *bench) newProgramCommand(ctx context.Context, database string, arguments ...string) *exec.Cmd {
 	command := exec.CommandContext(ctx, arguments[0], arguments[1:]...)
-	command.Env = append(os.Environ(), "PETREL_NETWORK="+b.cluster.GetNetworkPath(), "DATABASE_URL="+b.formatDelayedURL(runDatabase),
+	command.Env = append(os.Environ(), "PETREL_NETWORK="+b.cluster.GetNetworkPath(), "DATABASE_URL="+b.formatDelayedURL(database),
 		"PETREL_EXECUTABLE="+b.executablePath)
 	command.Stdout, command.Stderr = os.Stderr, os.Stderr
 	command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}

@@ -9,7 +9,7 @@ import { createInterface } from "node:readline";
 import { DatabaseSync } from "node:sqlite";
 import { parseArgs } from "node:util";
 import { Client, parseIssuerKey, parseNetwork } from "petrel-sdk";
-import { CheckpointFile, createNativeVerifier, ThreadedIssuer } from "petrel-sdk/node";
+import { CheckpointFile, createNativeVerifier, NativeIssuer } from "petrel-sdk/node";
 import { abandonNetwork, guardAgainstRollback, runPayoutLoop, SqlOutbox, wrapSqlite } from "petrel-sdk/payout";
 
 const logError = (error) => console.error(error.message);
@@ -29,7 +29,7 @@ function makePayments(query, { outputs, refunds }) {
 }
 
 async function chargeSubmissions() {
-  const issuer = new ThreadedIssuer(client, parseIssuerKey(readFileSync("issuer.key", "utf8")), { threadCount: 1 });
+  const issuer = new NativeIssuer(client, parseIssuerKey(readFileSync("issuer.key", "utf8")));
   const charger = store.createCharger((query, charges) => addEntries(query, charges.map(({ account }) => account), -1));
   for await (const line of createInterface({ input: process.stdin })) {
     const [account, networkId, submission] = line.trim().split(/\s+/); // trim also removes a byte order mark.

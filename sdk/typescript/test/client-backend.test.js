@@ -1,13 +1,16 @@
 import assert from "node:assert/strict";
 import { randomBytes } from "node:crypto";
+import { writeFile } from "node:fs/promises";
+import { join } from "node:path";
 import { test } from "node:test";
 import { setTimeout as waitForDelay } from "node:timers/promises";
 import { inspect } from "node:util";
 import { ed25519, ed25519ph } from "@noble/curves/ed25519.js";
 import { fetchNetwork, Issuer, parseIssuerKey, parseNetwork } from "../dist/index.js";
-import { ThreadedIssuer } from "../dist/node/index.js";
+import { NativeIssuer, ThreadedIssuer } from "../dist/node/index.js";
 import { splitSubmission, verifySubmissionIssuer } from "../dist/protocol/index.js";
-import { advanceClock, editResponse, encodePayload, holdRequest, startNetwork } from "./support/network.js";
+import { petrelPath } from "./support/cluster.js";
+import { advanceClock, createTemporaryDirectory, editResponse, encodePayload, holdRequest, startNetwork } from "./support/network.js";
 import { runVerifier } from "./support/transcripts.js";
 
 const authorizers = {
@@ -15,6 +18,10 @@ const authorizers = {
   Issuer: (client, key) => (unsigned) => new Issuer(client, key).authorize(unsigned),
   ThreadedIssuer(client, key) {
     const issuer = new ThreadedIssuer(client, key, { threadCount: 1 });
+    return (unsigned) => issuer.authorize(unsigned);
+  },
+  NativeIssuer(client, key) {
+    const issuer = new NativeIssuer(client, key, { executable: petrelPath });
     return (unsigned) => issuer.authorize(unsigned);
   },
 };
@@ -28,7 +35,7 @@ for (const [name, createAuthorizer] of Object.entries(authorizers)) {
     const [authorizeWithOriginal, authorizeWithAdded] = [net.issuerKey, addedKey].map((key) => createAuthorizer(client, key));
     const encryptPayload = () => client.encrypt(encodePayload("a"));
     await client.submit(await authorizeWithOriginal(encryptPayload()));
-    await assert.rejects(authorizeWithOriginal(encryptPayload().fill(0, 425, 457)), { name: "VerificationError", message: /E1/ });
+    await assert.rejects(authorizeWithOriginal(encryptPayload().fill(0, 425, 457)), { name: "VerificationError", message: name === "NativeIssuer" ? /invalid submission.*proof/ : /E1/ });
     await assert.rejects(authorizeWithOriginal(client.encrypt(encodePayload("a"), 3)), /label is 3, expected 0 to 2/);
     await assert.rejects(authorizeWithAdded(encryptPayload()), { name: "VerificationError", message: /not an issuer of this network at label 1/ });
 
@@ -54,6 +61,23 @@ for (const name of ["Issuer", "ThreadedIssuer"]) {
   });
 }
 
+test("NativeIssuer gives each concurrent call its own result, and replaces a process that has died", async (t) => {
+  const net = await startNetwork(t, 3);
+  const client = net.createClient();
+  const executable = join(await createTemporaryDirectory(t), "petrel");
+  const script = `#!/bin/sh\n[ -e $0.failed ] && exec ${petrelPath} "$@"\ntouch $0.failed; head -c 1 >/dev/null; kill -KILL $$`;
+  await writeFile(executable, script, { mode: 0o755 });
+  const issuer = new NativeIssuer(client, net.issuerKey, { executable });
+  const submissions = ["a", "b", "c", "d", "e"].map((text) => client.encrypt(encodePayload(text)));
+  await assert.rejects(issuer.authorize(submissions[0]), { name: "LocalError", message: /SIGKILL/ });
+  const expected = submissions.map((unsigned) => client.authorize(unsigned, net.issuerKey));
+  submissions[3][400]++;
+  expected[3] = "VerificationError";
+  const indexes = Array.from({ length: 3000 }, (_, index) => (index % 601 === 0 ? 3 : index % 3));
+  const results = await Promise.allSettled(indexes.map((index) => issuer.authorize(submissions[index])));
+  assert.deepEqual(results.map(({ value, reason }) => value ?? reason.name), indexes.map((index) => expected[index]));
+});
+
 test("no error repeats a key, whichever argument carried it", async (t) => {
   const net = await startNetwork(t, 3);
   const client = net.createClient();
@@ -77,6 +101,7 @@ test("no error repeats a key, whichever argument carried it", async (t) => {
       () => client.getRound(text),
       () => client.followOutputs({ after: text }).next(),
       () => new Issuer(client, text),
+      () => new NativeIssuer(client, text, { executable: petrelPath }),
     ]) {
       await assert.rejects(async () => call(), (error) => !assertNoKey(error), String(call));
     }

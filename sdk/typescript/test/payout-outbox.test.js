@@ -39,7 +39,7 @@ const outboxTests = {
     const isRefused = ({ id }) => refused.some((output) => output.id === id);
     const pay = async (query, payments) => {
       await recordBatch(query, payments);
-      if (payments.outputs.some(isRefused)) throw new Error("bad\0payload");
+      if (payments.outputs.some(isRefused)) throw Object.assign(new Error("bad\0payload"), { code: "55P03" }); // A lock timeout.
     };
     await assert.rejects(store.payDue(pay), { code: "payment_refused", message: /attempt 1 of .*bad.payload/ });
     await store.payDue(() => assert.fail("a refused payment is not due yet"));
@@ -54,10 +54,12 @@ const outboxTests = {
     const { net, store, database } = ledger;
     const { ids, outputs } = await publishChargedRound(ledger, 2001);
     const [controller, errors] = [new AbortController(), []];
-    const faults = [Object.assign(new Error("disk full"), { code: "53100" })];
-    const pay = (query, payments) => recordBatch(query, payments).then(() => faults[0] && Promise.reject(faults.pop()));
+    const faults = [];
+    const runTransaction = (update) => (faults.length > 0 ? Promise.reject(faults.pop()) : database.runTransaction(update));
+    const otherStore = await SqlOutbox.open({ ...database, runTransaction });
+    faults.push(new Error("disk full"));
     const options = { signal: controller.signal, onError: ({ message }) => errors.push(message) };
-    const payers = [store.runPayments(pay, options), (await SqlOutbox.open(database)).runPayments(pay, options)];
+    const payers = [store.runPayments(recordBatch, options), otherStore.runPayments(recordBatch, options)];
     await settleRounds(net.createClient(), store, 1);
     while ((await store.getBacklog()).paymentCount > 0) await setImmediate();
     controller.abort();

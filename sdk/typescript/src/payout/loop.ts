@@ -81,7 +81,9 @@ async function followNetwork(source: Client, store: PayoutStore, start: Checkpoi
   let previous = start;
   const earlierRounds: EarlierRounds = new Map();
   /** Commits the result of `settle`. Reports false if the loop must start again from the stored checkpoint. */
-  async function commitSettlement(settle: (pending: Charge[]) => Settlement, maxChargeCount?: number): Promise<boolean> {
+  async function commitSettlement(
+    settle: (pending: Charge[]) => Settlement, maxChargeCount?: number,
+  ): Promise<boolean> {
     let settlement!: Settlement;
     let charges: Charge[] = [];
     for (;;) {
@@ -134,7 +136,7 @@ async function followNetwork(source: Client, store: PayoutStore, start: Checkpoi
     const checkpoint = appendRound(previous, header, source);
     const refusal = trustedKeys && header.input_count > 0 && describeUntrustedIssuer(network, source.configuration, header.round, trustedKeys);
     if (refusal) throw new PayoutError("untrusted_issuer", refusal);
-    const closesNetwork = checkpoint.network_id !== network.network_id; // That settlement must see every pending charge.
+    const closesNetwork = checkpoint.network_id !== network.network_id; // Its settlement must see every charge.
     const staging = canStageNextRound(store, previous) && !closesNetwork ? store.staging : undefined;
     const round = await fetchRound(source, header, staging, options);
     const backfill = await backfillRounds(source, checkpoint, options);

@@ -63,9 +63,10 @@ export class PayoutMetrics {
   formatMetrics(): string {
     const position = this.#position;
     const roundCount = position && Math.max(getOpenRound(position.network, Date.now()) - 1 - position.lastRound, 0);
+    const behindHelp = "Rounds whose cutoff has passed and that the worker has not seen settled.";
     const delayHelp = "Time from the cutoff to the commit of the last round that this worker has settled.";
     return (
-      formatGauge("rounds_behind", "Rounds whose cutoff has passed and that the worker has not seen settled.", roundCount) +
+      formatGauge("rounds_behind", behindHelp, roundCount) +
       formatGauge("cutoff_to_settlement_seconds", delayHelp, this.#settlementSeconds)
     );
   }

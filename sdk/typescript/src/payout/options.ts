@@ -31,7 +31,8 @@ export interface PayoutOptions extends RequestOptions {
   payPrunedRounds?: readonly number[];
   /**
    * Rounds with a payload that the wallet's function refuses. SqlStore pays the other outputs, and keeps
-   * each refused one in the table petrel_refused_outputs. No settlement ever pays or refunds it. SqlOutbox needs no such list.
+   * each refused one in the table petrel_refused_outputs. No settlement ever pays or refunds it.
+   * SqlOutbox needs no such list.
    */
   setAsideRounds?: readonly number[];
   /**

@@ -75,7 +75,10 @@ async function collectRanges(header: Header, ranges: AsyncIterable<RoundRange>):
 }
 
 /** Returns the settlement of a round, or throws the reason why `options` do not allow one. */
-export function settleRound({ header, isStaged, inputIds, outputs, prunedError, backfill = [] }: RoundContent, checkpoint: Checkpoint, pending: Charge[], options: PayoutOptions): Settlement {
+export function settleRound(
+  { header, isStaged, inputIds, outputs, prunedError, backfill = [] }: RoundContent,
+  checkpoint: Checkpoint, pending: Charge[], options: PayoutOptions,
+): Settlement {
   const { network_id: networkId, round } = header;
   const unchargedIds = new Set(inputIds);
   const { published, expired } = classifyCharges(isStaged ? [] : pending, checkpoint, unchargedIds);

@@ -1,6 +1,6 @@
 // The statements on petrel_charges that several kinds of transaction use.
 import type { SubmissionId } from "../protocol/index.js";
-import { encodeList, encodeText, IS_UNDECIDED, type Transaction } from "./sql-statements.js";
+import { encodeList, IS_UNDECIDED, type Transaction } from "./sql-statements.js";
 import type { Charge } from "./store.js";
 
 /** The state of a submission by the rounds that the store has consumed. */
@@ -27,7 +27,7 @@ export async function insertCharges({ query, dialect }: Transaction, charges: Ch
   const rows = await query(
     `INSERT INTO petrel_charges SELECT value->>0, value->>1, ${dialect.formatTextColumn(2)}, 'pending', 0
       FROM ${dialect.listedRows} WHERE true ON CONFLICT DO NOTHING RETURNING submission_id`,
-    [encodeList(sorted, ({ id, networkId, account }) => [id, networkId, encodeText(account)])],
+    [encodeList(sorted, ({ id, networkId, account }) => [id, networkId, dialect.encodeText(account)])],
   );
   return new Set(rows.map((row) => row.submission_id as SubmissionId));
 }
@@ -47,7 +47,8 @@ export async function readCharges(tx: Transaction, ids: SubmissionId[]): Promise
 
 /** Returns the statement that gives the pending charges of the list $1 the status $2 and the round $3. */
 export function formatOutcomeUpdate({ dialect }: Transaction): string {
-  return `UPDATE petrel_charges SET status = $2, round = $3 WHERE submission_id ${dialect.isListed} AND ${IS_UNDECIDED}`;
+  return `UPDATE petrel_charges SET status = $2, round = $3
+    WHERE submission_id ${dialect.isListed} AND ${IS_UNDECIDED}`;
 }
 
 /**

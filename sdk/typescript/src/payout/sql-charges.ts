@@ -41,32 +41,35 @@ function parseText(text: string, name: string): string {
   return text;
 }
 
-/**
- * Records and debits those charges that are new and acceptable. Their accounts must be distinct, and so must their
- * submissions. The commit makes the refusals durable too. `onBegin` is called once the transaction has its lock.
- */
-export function commitCharges<C extends Charge>(
-  database: SqlDatabase, charges: C[], debit: DebitAccounts<C>, onBegin?: () => void,
-): Promise<Refusals> {
+/** No network is closed while `update` runs. */
+export function runChargeTransaction<T>(database: SqlDatabase, update: (tx: Transaction) => Promise<T>): Promise<T> {
   const { dialect } = database;
   return database.runTransaction(async (query) => {
     if (dialect.lockStatements) await query(dialect.lockStatements.chargesShared).catch(throwAsBusy);
-    onBegin?.();
-    const tx = { query, dialect };
-    const refusals: Refusals = new Map();
-    // The rows precede the read of the checkpoint, so that getOutcome waits for this transaction.
-    const insertedIds = await insertCharges(tx, charges);
-    const inserted = charges.filter(({ id }) => insertedIds.has(id));
-    await checkRepeatedCharges(tx, charges.filter(({ id }) => !insertedIds.has(id)), refusals);
-    if (inserted.length === 0) return refusals;
-    await checkLabels(tx, inserted, refusals);
-    await claimWithdrawalKeys(tx, inserted, refusals);
-    await debitCharges(query, inserted.filter(({ account }) => !refusals.has(account)), debit, refusals);
-    const refused = inserted.filter(({ account }) => refusals.has(account));
-    if (refused.length > 0) await deleteCharges(tx, refused.map(getId));
-    await releaseWithdrawalKeys(tx, refused);
-    return refusals;
+    return update({ query, dialect });
   });
+}
+
+/**
+ * Records and debits those charges that are new and acceptable. Their accounts must be distinct,
+ * and so must their submissions. A refused charge leaves no row, and the commit makes its refusal durable too.
+ */
+export async function addCharges<C extends Charge>(
+  tx: Transaction, charges: C[], debit: DebitAccounts<C>,
+): Promise<Refusals> {
+  const refusals: Refusals = new Map();
+  // The rows precede the read of the checkpoint, so that getOutcome waits for this transaction.
+  const insertedIds = await insertCharges(tx, charges);
+  const inserted = charges.filter(({ id }) => insertedIds.has(id));
+  await checkRepeatedCharges(tx, charges.filter(({ id }) => !insertedIds.has(id)), refusals);
+  if (inserted.length === 0) return refusals;
+  await checkLabels(tx, inserted, refusals);
+  await claimWithdrawalKeys(tx, inserted, refusals);
+  await debitCharges(tx.query, inserted.filter(({ account }) => !refusals.has(account)), debit, refusals);
+  const refused = inserted.filter(({ account }) => refusals.has(account));
+  if (refused.length > 0) await deleteCharges(tx, refused.map(getId));
+  await releaseWithdrawalKeys(tx, refused);
+  return refusals;
 }
 
 async function checkRepeatedCharges(tx: Transaction, charges: Charge[], refusals: Refusals): Promise<void> {

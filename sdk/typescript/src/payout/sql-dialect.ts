@@ -1,13 +1,18 @@
-// What differs between SQLite and PostgreSQL. The Go package sends the same statements.
+// What differs between SQLite and PostgreSQL.
+import { bytesToHex, utf8ToBytes } from "@noble/hashes/utils.js";
 
 /** A list is the JSON array $1, so that no statement's text depends on its length. */
 export interface SqlDialect {
   /** The number of transactions that one task of the store keeps open. */
   concurrency: number;
+  /** That number for a Charger, whose transactions mostly wait for round trips. A Pool of "pg" has ten connections. */
+  chargeConcurrency: number;
   /** Follows a column, and compares it with a list of strings. */
   isListed: string;
   /** A table with the column `value`, for a list of arrays. */
   listedRows: string;
+  /** Returns the element of a row for a text of the wallet. */
+  encodeText(text: string): string;
   /** Returns the expression for the element at `index` of a row of `listedRows`, which encodeText has made. */
   formatTextColumn(index: number): string;
   /** Ends a SELECT. */
@@ -26,17 +31,21 @@ export interface SqlDialect {
 
 export const SQLITE: SqlDialect = {
   concurrency: 1,
+  chargeConcurrency: 1,
   isListed: "IN (SELECT value FROM json_each($1))",
   listedRows: "json_each($1)",
+  encodeText: (text) => bytesToHex(utf8ToBytes(text)), // Some versions cut a JSON string at a null character.
   formatTextColumn: (index) => `CAST(unhex(value->>${index}) AS TEXT)`,
   skipLockedRows: "",
 };
 
 export const POSTGRESQL: SqlDialect = {
   concurrency: 4,
+  chargeConcurrency: 8,
   isListed: "= ANY(ARRAY(SELECT json_array_elements_text($1::text::json)))",
   listedRows: "jsonb_array_elements($1::text::jsonb)",
-  formatTextColumn: (index) => `convert_from(decode(value->>${index}, 'hex'), 'UTF8')`,
+  encodeText: (text) => text,
+  formatTextColumn: (index) => `value->>${index}`,
   skipLockedRows: "FOR UPDATE SKIP LOCKED",
   lockStatements: {
     schema: "SELECT pg_advisory_xact_lock(hashtext('petrel_checkpoint'))",

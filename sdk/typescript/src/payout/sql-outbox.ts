@@ -94,11 +94,12 @@ export class SqlOutbox extends SqlStore {
 
   override async formatMetrics(): Promise<string> {
     const { paymentCount, refusedCount, oldestAgeMs } = await this.getBacklog();
+    const refusedHelp = "Payments and refunds in the outbox that the wallet has refused.";
     const ageHelp = "Age of the oldest payment or refund in the outbox that the wallet has not refused, or 0.";
     return [
       await super.formatMetrics(),
       formatGauge("outbox_payments", "Payments and refunds in the outbox, refused ones included.", paymentCount),
-      formatGauge("outbox_refused_payments", "Payments and refunds in the outbox that the wallet has refused.", refusedCount),
+      formatGauge("outbox_refused_payments", refusedHelp, refusedCount),
       formatGauge("outbox_oldest_seconds", ageHelp, oldestAgeMs / 1000),
     ].join("");
   }

@@ -45,7 +45,9 @@ export function createExpiryError(): PayoutError {
 }
 
 /** Returns the reason why the label of a submission takes no new charge. */
-export function findLabelRefusal(checkpoint: Checkpoint | undefined, { networkId, id }: SubmissionReference): PayoutError | undefined {
+export function findLabelRefusal(
+  checkpoint: Checkpoint | undefined, { networkId, id }: SubmissionReference,
+): PayoutError | undefined {
   if (isLabelBeforeStart(checkpoint, networkId, getLabel(id))) {
     return new PayoutError("before_start", "the submission is older than the store's first round, so only the earlier program knows its outcome");
   }

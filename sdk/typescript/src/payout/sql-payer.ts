@@ -4,7 +4,7 @@ import { runConcurrently } from "./concurrent.js";
 import { PayoutError } from "./errors.js";
 import { splitInHalf } from "./ranges.js";
 import type { SqlDatabase, SqlQuery, SqlRow, SqlValue } from "./sql-database.js";
-import { formatRefusal, isServerFault } from "./sql-faults.js";
+import { formatRefusal } from "./sql-faults.js";
 import { decodeRanges, decodeSingles, insertSingles, type Payments } from "./sql-payment-rows.js";
 import { RANGE_KEY } from "./sql-schema.js";
 import { getRangeKey, IS_COMMITTED_RANGE } from "./sql-staging.js";
@@ -24,7 +24,7 @@ export type MakePayments = (query: SqlQuery, payments: Payments) => Promise<unkn
 
 interface BatchResult {
   rows: SqlRow[];
-  /** A failure that a payment can have caused. Treating any failure as one loses nothing. */
+  /** Any failure of the wallet's function or of the commit. One recipient can cause even a lock timeout. */
   refusal?: { error: unknown };
 }
 
@@ -54,7 +54,9 @@ export class Payer {
   }
 
   /** Passes the rows that `deletion` returns to the wallet, in the same transaction. */
-  async #payBatch(deletion: string, values: SqlValue[], decodeRows: (rows: SqlRow[]) => Payments): Promise<BatchResult> {
+  async #payBatch(
+    deletion: string, values: SqlValue[], decodeRows: (rows: SqlRow[]) => Payments,
+  ): Promise<BatchResult> {
     this.signal?.throwIfAborted();
     const { pay } = this;
     let rows: SqlRow[] = [];
@@ -65,7 +67,7 @@ export class Payer {
       });
       return { rows };
     } catch (error) {
-      if (rows.length === 0 || this.signal?.aborted || isServerFault(error)) throw error;
+      if (rows.length === 0 || this.signal?.aborted) throw error;
       return { rows, refusal: { error } };
     }
   }
@@ -91,8 +93,9 @@ export class Payer {
 
   /** Reports whether a row matched `condition`. It bisects a refused batch, and postpones a refused row. */
   async #paySelectedSingles(condition: string, value: SqlValue): Promise<boolean> {
-    const { rows, refusal } = await this.#payBatch(`DELETE FROM petrel_outbox WHERE ${condition}
-      RETURNING id, attempt_count, network_id, account, round, header_hash, output_index, payload`, [value], decodeSingles);
+    const deletion = `DELETE FROM petrel_outbox WHERE ${condition}
+      RETURNING id, attempt_count, network_id, account, round, header_hash, output_index, payload`;
+    const { rows, refusal } = await this.#payBatch(deletion, [value], decodeSingles);
     if (refusal && rows.length === 1) await this.#postponePayment(rows[0], refusal.error);
     for (const half of refusal && rows.length > 1 ? splitInHalf(rows) : []) {
       await this.#paySelectedSingles(`id ${this.database.dialect.isListed}`, encodeList(half, ({ id }) => id));

@@ -3,7 +3,7 @@ import { bytesToHex, hexToBytes } from "@noble/hashes/utils.js";
 import type { Output } from "../client/follow.js";
 import { type RoundIdentity, unpackOutputs } from "./ranges.js";
 import type { SqlRow } from "./sql-database.js";
-import { encodeText, executeInBatches, type Transaction } from "./sql-statements.js";
+import { executeInBatches, type Transaction } from "./sql-statements.js";
 import type { Charge } from "./store.js";
 
 /** One batch of the outbox, of at most 1,000 entries. Batches have no order. */
@@ -36,12 +36,14 @@ export function decodeSingles(rows: SqlRow[]): Payments {
 }
 
 /** Adds a row to petrel_outbox for each payment, which is due at once. */
-export async function insertSingles({ query, dialect }: Transaction, payments: Payments, createdAt: number): Promise<void> {
+export async function insertSingles(
+  { query, dialect }: Transaction, payments: Payments, createdAt: number,
+): Promise<void> {
   const statement = `INSERT INTO petrel_outbox SELECT value->>0, value->>1, ${dialect.formatTextColumn(2)},
     CAST(value->>3 AS BIGINT), value->>4, CAST(value->>5 AS BIGINT), value->>6, CAST($2 AS BIGINT), 0, 0, ''
     FROM ${dialect.listedRows}`;
   await executeInBatches(query, statement, payments.outputs, ({ id, round, index, headerHash, payload }) =>
     [`${headerHash}:${index}`, id.split(":")[0], "", round, headerHash, index, bytesToHex(payload)], createdAt);
   await executeInBatches(query, statement, payments.refunds, ({ id, networkId, account }) =>
-    [id, networkId, encodeText(account), 0, "", 0, ""], createdAt);
+    [id, networkId, dialect.encodeText(account), 0, "", 0, ""], createdAt);
 }

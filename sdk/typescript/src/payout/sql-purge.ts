@@ -5,7 +5,7 @@ import { getLabel, type Hex, type SubmissionId, ZERO_HASH } from "../protocol/in
 import { PayoutError } from "./errors.js";
 import { deleteCharges } from "./sql-charge-rows.js";
 import type { SqlDatabase, SqlQuery, SqlRow } from "./sql-database.js";
-import { encodeText, executeInBatches, readCheckpoint, runBulkUpdate, type Transaction } from "./sql-statements.js";
+import { executeInBatches, readCheckpoint, runBulkUpdate, type Transaction } from "./sql-statements.js";
 
 /**
  * Names a permanent, published row of petrel_charges. It holds the withdrawal
@@ -64,18 +64,22 @@ async function noteDecidedLabels(query: SqlQuery, now: number): Promise<void> {
   const labels = new Map(Object.entries(closed).map(([id, closure]) => [id, (closure?.last_round ?? 0) + 1]));
   if (header) labels.set(header.network_id, header.round - 1);
   for (const [networkId, label] of [...labels].sort(([a], [b]) => (a < b ? -1 : 1))) {
-    await query("INSERT INTO petrel_decided_labels VALUES ($1, $2, $3) ON CONFLICT DO NOTHING", [networkId, label, now]);
+    await query("INSERT INTO petrel_decided_labels VALUES ($1, $2, $3) ON CONFLICT DO NOTHING",
+      [networkId, label, now]);
   }
 }
 
 /** Deletes up to RANGE_SIZE settled charges of `label` that follow `previousId`, and returns their IDs in order. */
-async function purgeBatch(tx: Transaction, networkId: Hex, label: number, previousId = `${label}-`): Promise<SubmissionId[]> {
+async function purgeBatch(
+  tx: Transaction, networkId: Hex, label: number, previousId = `${label}-`,
+): Promise<SubmissionId[]> {
   // This row's lock also excludes other purges of the network.
   await tx.query(`INSERT INTO petrel_purged_labels VALUES ($1, $2) ON CONFLICT (network_id)
     DO UPDATE SET label = excluded.label WHERE petrel_purged_labels.label < excluded.label`, [networkId, label]);
   // The bounds select the index's range. The pattern is needed for a collation that ignores the hyphen.
   const rows = await tx.query(`SELECT submission_id, account, status FROM petrel_charges
-    WHERE submission_id > $1 AND submission_id < $2 AND submission_id LIKE $3 AND network_id = $4 AND status <> 'pending'
+    WHERE submission_id > $1 AND submission_id < $2 AND submission_id LIKE $3
+    AND network_id = $4 AND status <> 'pending'
     ORDER BY submission_id LIMIT ${RANGE_SIZE}`, [previousId, `${label}-z`, `${label}-%`, networkId]);
   const ids = rows.map((row) => row.submission_id as SubmissionId);
   if (ids.length > 0) {
@@ -87,11 +91,15 @@ async function purgeBatch(tx: Transaction, networkId: Hex, label: number, previo
 
 /** Deletes the keys of the expired charges, and moves those of the published ones to PURGED_SUBMISSION_ID. */
 async function detachWithdrawalKeys({ query, dialect }: Transaction, charges: SqlRow[]): Promise<void> {
-  await query("INSERT INTO petrel_charges VALUES ($1, '', '', 'published', 0) ON CONFLICT DO NOTHING", [PURGED_SUBMISSION_ID]);
+  await query("INSERT INTO petrel_charges VALUES ($1, '', '', 'published', 0) ON CONFLICT DO NOTHING",
+    [PURGED_SUBMISSION_ID]);
   const selectCharges = (status: string): SqlRow[] => charges.filter((charge) => charge.status === status);
-  const encodeHolder = (charge: SqlRow): unknown[] => [encodeText(charge.account as string), charge.submission_id];
-  const isHeld = `(account, submission_id) IN (SELECT ${dialect.formatTextColumn(0)}, value->>1 FROM ${dialect.listedRows})`;
-  await executeInBatches(query, `DELETE FROM petrel_withdrawals WHERE ${isHeld}`, selectCharges("expired"), encodeHolder);
+  const encodeHolder = (charge: SqlRow): unknown[] =>
+    [dialect.encodeText(charge.account as string), charge.submission_id];
+  const isHeld = `(account, submission_id)
+    IN (SELECT ${dialect.formatTextColumn(0)}, value->>1 FROM ${dialect.listedRows})`;
+  await executeInBatches(query, `DELETE FROM petrel_withdrawals WHERE ${isHeld}`,
+    selectCharges("expired"), encodeHolder);
   await executeInBatches(query, `UPDATE petrel_withdrawals SET submission_id = $2 WHERE ${isHeld}`,
     selectCharges("published"), encodeHolder, PURGED_SUBMISSION_ID);
 }

@@ -15,7 +15,8 @@ class ChargesNeeded extends Error {}
 
 /** Returns `settlement` without the outputs that `apply` refuses, and adds those to petrel_refused_outputs. */
 export async function setAsideRefusedOutputs(
-  { query, dialect: { lockStatements } }: Transaction, settlement: Settlement, apply: (query: SqlQuery, settlement: Settlement) => Promise<unknown>,
+  { query, dialect: { lockStatements } }: Transaction, settlement: Settlement,
+  apply: (query: SqlQuery, settlement: Settlement) => Promise<unknown>,
 ): Promise<Settlement> {
   // These checks would otherwise fail only the commit. In SQLite, rows from a time without enforcement do not.
   const countDeferredViolations = async (): Promise<number> => (await query(lockStatements ? "SET CONSTRAINTS ALL IMMEDIATE" : LIST_SQLITE_DEFERRED_VIOLATIONS)).length;
@@ -53,7 +54,8 @@ export async function setAsideRefusedOutputs(
     const confirmed = omitsCharges ? await probeOutputs(accepted.concat(candidates)) : refusal;
     if (!confirmed) throw new ChargesNeeded();
     const [{ id, round, index, payload }] = candidates;
-    await query("INSERT INTO petrel_refused_outputs VALUES ($1, $2, $3, $4, $5)", [id.split(":")[0], round, index, bytesToHex(payload), formatRefusal(confirmed.error)]);
+    await query("INSERT INTO petrel_refused_outputs VALUES ($1, $2, $3, $4, $5)",
+      [id.split(":")[0], round, index, bytesToHex(payload), formatRefusal(confirmed.error)]);
     return [];
   }
   /** Searches without the charges, which keeps the probes small. If a probe with the charges contradicts that search, it undoes it and repeats it with them. */

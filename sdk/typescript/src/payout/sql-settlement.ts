@@ -49,17 +49,21 @@ export async function commitSettlement(
 }
 
 async function listPendingCharges(query: SqlQuery, condition = "", values: SqlValue[] = []): Promise<Charge[]> {
-  const statement = `SELECT submission_id, network_id, account FROM petrel_charges WHERE status = 'pending' ${condition}`;
+  const statement = `SELECT submission_id, network_id, account FROM petrel_charges
+    WHERE status = 'pending' ${condition}`;
   const rows = await query(statement, values);
   return rows.map((row) => ({ networkId: row.network_id, id: row.submission_id, account: row.account }) as Charge);
 }
 
 /** Returns the charges that PayoutStore.commit passes for `maxCount`. */
-async function listDecidedCharges(query: SqlQuery, stored: Checkpoint | undefined, maxCount: number): Promise<Charge[]> {
+async function listDecidedCharges(
+  query: SqlQuery, stored: Checkpoint | undefined, maxCount: number,
+): Promise<Charge[]> {
   if (maxCount === 0 || !stored?.header) return [];
   const { network_id, round } = stored.header;
   const label = "CAST(substr(submission_id, 1, length(submission_id) - 65) AS BIGINT)";
-  const decided = await listPendingCharges(query, `AND network_id = $1 AND ${label} < $2 LIMIT $3`, [network_id, round, maxCount]);
+  const condition = `AND network_id = $1 AND ${label} < $2 LIMIT $3`;
+  const decided = await listPendingCharges(query, condition, [network_id, round, maxCount]);
   if (decided.length === maxCount) return decided;
   return decided.concat(await listPendingCharges(query, "AND network_id <> $1 LIMIT 1", [network_id]));
 }

@@ -25,7 +25,8 @@ export function stageRange(database: SqlDatabase, header: Header, range: RoundRa
       [header.round, header.header_hash, range.firstIndex, ids]);
     await insertOutputRange(tx.query, header, range);
     const [{ count }] = await tx.query(
-      `SELECT count(*) AS count FROM petrel_charges WHERE submission_id ${tx.dialect.isListed} AND ${IS_UNDECIDED}`, [ids],
+      `SELECT count(*) AS count FROM petrel_charges WHERE submission_id ${tx.dialect.isListed} AND ${IS_UNDECIDED}`,
+      [ids],
     );
     if (Number(count) === range.inputIds.length) return [];
     const charges = await readCharges(tx, range.inputIds);
@@ -34,7 +35,9 @@ export function stageRange(database: SqlDatabase, header: Header, range: RoundRa
 }
 
 /** Leaves the range uncommitted. An existing row has the same payloads, because its key names the header. */
-async function insertOutputRange(query: SqlQuery, header: Header, { firstIndex, payloads }: OutputRange): Promise<void> {
+async function insertOutputRange(
+  query: SqlQuery, header: Header, { firstIndex, payloads }: OutputRange,
+): Promise<void> {
   const { round, header_hash, network_id } = header;
   await query("INSERT INTO petrel_outbox_ranges VALUES ($1, $2, $3, 0, $4, $5, $6, $7) ON CONFLICT DO NOTHING",
     [round, header_hash, firstIndex, network_id, payloads.length / PAYLOAD_SIZE, Date.now(), payloads]);

@@ -1,5 +1,4 @@
 // What the store's statements share.
-import { bytesToHex, utf8ToBytes } from "@noble/hashes/utils.js";
 import type { Checkpoint } from "./checkpoint.js";
 import { splitIntoBatches } from "./ranges.js";
 import type { SqlDatabase, SqlQuery, SqlValue } from "./sql-database.js";
@@ -42,11 +41,6 @@ export async function executeInBatches<T>(
 /** Returns the value for `isListed` or `listedRows` of a dialect. */
 export function encodeList<T>(items: T[], encodeItem: (item: T) => unknown): string {
   return JSON.stringify(items.map(encodeItem));
-}
-
-/** Protects a text of the wallet from the JSON parsers of the databases, which do not agree on a null character. */
-export function encodeText(text: string): string {
-  return bytesToHex(utf8ToBytes(text));
 }
 
 export async function readCheckpoint(query: SqlQuery): Promise<Checkpoint | undefined> {

@@ -6,7 +6,7 @@ import type { Checkpoint } from "./checkpoint.js";
 import { ChargeHistogram } from "./metrics.js";
 import { guardAgainstRollback } from "./rollback.js";
 import type { Outcome } from "./sql-charge-rows.js";
-import { commitCharges, type DebitAccounts, parseCharge, parseReference } from "./sql-charges.js";
+import { addCharges, type DebitAccounts, parseCharge, parseReference, runChargeTransaction } from "./sql-charges.js";
 import type { SqlDatabase, SqlQuery } from "./sql-database.js";
 import { findOutcome } from "./sql-outcome.js";
 import { purgeCharges } from "./sql-purge.js";
@@ -75,7 +75,9 @@ export class SqlStore implements PayoutStore {
    */
   addCharge(charge: Charge, debit: (query: SqlQuery) => Promise<unknown>): Promise<void> {
     return this.chargeHistogram.measureCall(async () => {
-      const refusals = await commitCharges(this.database, [parseCharge(charge)], async (query) => void (await debit(query)));
+      const charges = [parseCharge(charge)];
+      const refusals = await runChargeTransaction(this.database, (tx) =>
+        addCharges(tx, charges, async (query) => void (await debit(query))));
       const [refusal] = refusals.values();
       if (refusal) throw refusal;
     });
@@ -97,7 +99,8 @@ export class SqlStore implements PayoutStore {
    * so their withdrawals still cannot be repeated. It uses short transactions, and can be aborted at any time.
    */
   async purgeCharges(retentionMs: number, { signal }: RequestOptions = {}): Promise<number> {
-    check(typeof retentionMs === "number" && retentionMs >= 0, `retentionMs is ${retentionMs}, expected a number from 0`);
+    const isValid = typeof retentionMs === "number" && retentionMs >= 0;
+    check(isValid, `retentionMs is ${retentionMs}, expected a number from 0`);
     return purgeCharges(this.database, retentionMs, signal);
   }
 

@@ -4,14 +4,16 @@ import { PayoutError } from "./errors.js";
 import { readCharges } from "./sql-charge-rows.js";
 import type { SqlRow } from "./sql-database.js";
 import { PURGED_SUBMISSION_ID } from "./sql-purge.js";
-import { encodeText, type Transaction } from "./sql-statements.js";
+import type { Transaction } from "./sql-statements.js";
 import type { Charge } from "./store.js";
 
 /**
  * Assigns the key of each charge to its submission, and refuses the charge
  * if an unexpired submission has the key. That refusal replaces any other.
  */
-export async function claimWithdrawalKeys(tx: Transaction, charges: Charge[], refusals: Map<string, Error>): Promise<void> {
+export async function claimWithdrawalKeys(
+  tx: Transaction, charges: Charge[], refusals: Map<string, Error>,
+): Promise<void> {
   // The update changes nothing, but locks and returns an existing row.
   const rows = await upsertKeys(tx, charges, "account = excluded.account RETURNING account, submission_id");
   const holderIds = new Map(rows.map((row) => [row.account, row.submission_id as SubmissionId]));
@@ -47,7 +49,7 @@ async function queryKeys(
   { query, dialect }: Transaction, charges: Charge[], formatStatement: (selection: string) => string,
 ): Promise<SqlRow[]> {
   const rows = charges.flatMap(({ account, withdrawalKey, id }) =>
-    withdrawalKey ? [[encodeText(account), encodeText(withdrawalKey), id]] : []);
+    withdrawalKey ? [[dialect.encodeText(account), dialect.encodeText(withdrawalKey), id]] : []);
   if (rows.length === 0) return [];
   rows.sort(([a], [b]) => (a < b ? -1 : 1));
   const columns = `${dialect.formatTextColumn(0)}, ${dialect.formatTextColumn(1)}, value->>2`;

@@ -21,7 +21,10 @@ export interface Publication extends SubmissionReference {
 
 /** The content of one transaction. */
 export interface Settlement {
-  /** The header of the consumed round. It is absent if abandonNetwork made the settlement, or if it only records the option `after`, closes a network whose last round that is, or follows a staged round. */
+  /**
+   * The header of the consumed round. It is absent if abandonNetwork made the settlement, or if it only
+   * records the option `after`, closes a network whose last round that is, or follows a staged round.
+   */
   header?: Header;
   /** The staged ranges of `header` replace `outputs` and `published`. Only a store with `staging` receives it. */
   isStaged?: boolean;

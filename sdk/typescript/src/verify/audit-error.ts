@@ -10,3 +10,8 @@ export class AuditError extends Error {
     super(message, options);
   }
 }
+
+export function createPrunedError(round: number, cause: Error): AuditError {
+  const message = `the operators have pruned the transcript of round ${round}: read it from a mirror`;
+  return new AuditError("pruned", message, { cause });
+}

@@ -10,7 +10,7 @@ import { joinLocation } from "../client/http.js";
 import { LinkMeter } from "../client/link-meter.js";
 import { describeUntrustedIssuer, parseTrustedIssuers } from "../client/trusted-issuers.js";
 import type { Header, Hex, Network } from "../protocol/index.js";
-import { AuditError } from "./audit-error.js";
+import { AuditError, createPrunedError } from "./audit-error.js";
 import { copyTranscript, downloadTranscript, locateNetworkInMirror } from "./download.js";
 import type { FileSource } from "./files.js";
 import type { Manifest } from "./manifest.js";
@@ -205,7 +205,7 @@ function hasUsualSize({ operators }: Network, { files }: Manifest, { input_count
 function findPermanentCause({ threshold }: Network, { round }: Header, error: RequestError): unknown {
   const errors = error.failures.map((failure) => failure.error);
   if (errors.filter(({ code }) => code === "pruned").length >= threshold) {
-    return new AuditError("pruned", `the operators have pruned the transcript of round ${round}: read it from a mirror`, { cause: error });
+    return createPrunedError(round, error);
   }
   // An error of the local disk, such as ENOSPC, is no operator's fault.
   return errors.find(({ cause }) => cause instanceof Error && "syscall" in cause)?.cause ?? error;

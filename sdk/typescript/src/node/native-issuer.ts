@@ -1,0 +1,95 @@
+// cmd/petrel/streamsignatures.go is the other side.
+import type { Client } from "../client/client.js";
+import { LocalError } from "../client/errors.js";
+import { Issuer } from "../client/issuer.js";
+import { check, type Hex, VerificationError } from "../protocol/index.js";
+import { findExecutable, type NativeOptions, NativeProcess } from "./native-process.js";
+
+const SIGNATURE_SIZE = 64;
+const MAX_BATCH_SIZE = 1024;
+/** The child works on one batch while the next is in its pipe. Later calls wait, so batches grow with the load. */
+const MAX_SENT_BATCHES = 2;
+
+interface Batch {
+  networkId: Hex;
+  calls: { submission: Uint8Array; resolve: (signature: Uint8Array) => void; reject: (error: unknown) => void }[];
+}
+
+/**
+ * An Issuer that checks the proofs of concurrent calls in shared batches, and signs, in a child process of the Go
+ * program. That process gets the key through a pipe, and does not keep this one alive while it is idle.
+ * If it dies, the calls that it had throw a LocalError, and the next call starts another.
+ */
+export class NativeIssuer extends Issuer {
+  readonly #executable: string;
+  readonly #seed: Uint8Array;
+  readonly #waitingBatches: Batch[] = [];
+  readonly #sentBatches: Batch[] = [];
+  #child: NativeProcess | undefined;
+
+  /** `key` is a result of parseIssuerKey. For a key in an HSM, use ThreadedIssuer. */
+  constructor(client: Client, key: Uint8Array, { executable = findExecutable() }: NativeOptions = {}) {
+    check(ArrayBuffer.isView(key), "key must be a result of parseIssuerKey; pass a signer to ThreadedIssuer");
+    super(client, key);
+    this.#executable = executable;
+    this.#seed = new Uint8Array(key);
+  }
+
+  /** Stops the child process. Call it after the last authorization has finished. */
+  close(): void {
+    this.#child?.stopProcess();
+  }
+
+  protected override createSignature(networkId: Hex, submission: Uint8Array): Promise<Uint8Array> {
+    return new Promise((resolve, reject) => {
+      const call = { submission, resolve, reject };
+      const batch = this.#waitingBatches.findLast((batch) => batch.networkId === networkId);
+      if (batch && batch.calls.length < MAX_BATCH_SIZE) return void batch.calls.push(call);
+      this.#waitingBatches.push({ networkId, calls: [call] });
+      setImmediate(() => this.#sendBatches()); // The calls of this turn of the event loop join the batch.
+    });
+  }
+
+  #sendBatches(): void {
+    for (const batch of this.#waitingBatches.splice(0, MAX_SENT_BATCHES - this.#sentBatches.length)) {
+      try {
+        this.#child ??= this.#startChild();
+        const submissions = batch.calls.map(({ submission }) => submission);
+        this.#child.sendRequest({ network_id: batch.networkId }, [this.#seed, ...submissions]);
+        this.#sentBatches.push(batch);
+      } catch (cause) {
+        for (const { reject } of batch.calls) reject(new LocalError(`cannot start ${this.#executable}`, { cause }));
+        setImmediate(() => this.#sendBatches());
+      }
+    }
+    this.#child?.setIdle(this.#sentBatches.length === 0);
+  }
+
+  #startChild(): NativeProcess {
+    const child = new NativeProcess(this.#executable, "stream-signatures");
+    void this.#readAnswers(child).catch(String).then((cause) => {
+      child.stopProcess();
+      const error = new LocalError(`${this.#executable} has stopped signing: ${cause}\n${child.log}`.trim());
+      for (const { reject } of this.#sentBatches.splice(0).flatMap(({ calls }) => calls)) reject(error);
+      this.#child = undefined;
+      this.#sendBatches();
+    });
+    return child;
+  }
+
+  /** Returns the cause of the child's end. */
+  async #readAnswers(child: NativeProcess): Promise<string> {
+    for await (const [{ failures }, signatures] of child.readMessages<{ failures: Record<number, string> }>()) {
+      const [{ calls }] = this.#sentBatches;
+      const expectedSize = calls.length * SIGNATURE_SIZE;
+      check(signatures.length === expectedSize, `it sent ${signatures.length} bytes, expected ${expectedSize}`);
+      calls.forEach(({ resolve, reject }, index) => {
+        if (index in failures) reject(new VerificationError(failures[index]));
+        else resolve(signatures.subarray(index * SIGNATURE_SIZE, (index + 1) * SIGNATURE_SIZE));
+      });
+      this.#sentBatches.shift();
+      this.#sendBatches();
+    }
+    return child.ending;
+  }
+}
