@@ -72,7 +72,10 @@ The design let each worker keep whatever the sample gave it, and merged `merkle/
 few payloads by which the sample has erred. Each range's bytes of the outputs file are then known before the sort, like those of every
 other file, so it can be preallocated, and the bounds fall on whole subtrees of 256 leaves, which need no compact ranges.
 
-The design also routed slice by slice. All slices arrive at the same time, so that overlaps nothing. A pass takes the next share of every slice.
+**Wrong guess.** The design routed slice by slice. We expected all slices to arrive together, and routed in passes over all of them. On 36 machines the nine
+slices arrived over 4.7 s, and the sort began only after the last, because the cascade starts it once all hashes are known. It then took 2.7 to 3.8 s with
+most cores idle. The mixer now routes each complete slice by itself. The sample comes from the first slice that has passed its check: with an unchecked
+one, a malicious combiner could send every payload to one worker.
 
 ## Smaller changes
 

@@ -29,6 +29,7 @@ type poolFile struct {
 	// hash is the content hash that was reported to the cascade.
 	hash     atomic.Pointer[protocol.Hash]
 	checkRow atomic.Pointer[decrypt.CheckRow] // Of a slice's plaintexts.
+	routing  routing                          // Of a slice's plaintexts. Mixer.mutex guards it.
 }
 
 func (f *poolFile) getVersion() fileVersion {
@@ -100,6 +101,7 @@ func (r *round) getHash(ctx context.Context, file *poolFile) (hash protocol.Hash
 		return hash, context.Cause(file.scope.layout.Context)
 	}
 	file.hash.Store(&hash)
+	r.startRouting(file)
 	return hash, nil
 }
 

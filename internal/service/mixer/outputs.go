@@ -3,23 +3,18 @@ package mixer
 import (
 	"context"
 	"crypto/rand"
-	"io"
+	"fmt"
 	"sync"
 
-	"petrel.example/petrel/internal/crypto/decrypt"
 	"petrel.example/petrel/internal/machine/cascade/job"
-	"petrel.example/petrel/internal/platform/extent"
-	"petrel.example/petrel/internal/platform/parallel"
 	"petrel.example/petrel/internal/pool"
 	"petrel.example/petrel/internal/service/mixer/outputsort"
 	"petrel.example/petrel/protocol"
 )
 
-// passRowCount is the number of rows that all ranges together route in one pass of the sort.
-const passRowCount = 300_000
-
 type sortRequest struct {
 	Plaintexts []fileVersion
+	RouteJobs  []pool.JobID // Parallel to Plaintexts.
 	Output     fileVersion
 }
 
@@ -47,7 +42,12 @@ func (r *round) sortOutputs(spec job.SortOutputs) work {
 	r.preparedOutputs = nil
 	return func(ctx context.Context) (job.Done, error) {
 		// The checks read the same bytes, because a read of a file that has changed on disk fails.
-		root, err := runAgreeing(ctx, sortTask, output.scope, r.newJobID(), sortRequest{listVersions(plaintexts), output.fileVersion})
+		var root protocol.Hash
+		routeJobs, err := r.finishRouting(ctx, plaintexts)
+		if err == nil {
+			request := sortRequest{listVersions(plaintexts), routeJobs, output.fileVersion}
+			root, err = runAgreeing(ctx, sortTask, output.scope, r.newJobID(), request)
+		}
 		if err == nil {
 			_, err = r.getHash(ctx, output)
 		}
@@ -98,46 +98,17 @@ func (t rangeTask) preallocateFile(_ context.Context, version fileVersion) (pool
 	return pool.Empty{}, nil
 }
 
-// plaintextRows is consecutive rows of a plaintext file.
-type plaintextRows struct {
-	source   io.ReaderAt
-	rowCount int
-}
-
 func (t rangeTask) sortOutputs(ctx context.Context, request sortRequest) (protocol.Hash, error) {
-	// All slices arrive at once, so each pass takes the next share of this range's rows of each.
-	passes, rowCount := make([][]plaintextRows, parallel.CountBlocks(t.part.RowCount, passRowCount)), 0
-	for _, version := range request.Plaintexts {
-		file := t.openFile(version)
-		ownCount, reader := int(file.Extents.GetSize()/decrypt.PlaintextRowSize), file.NewReader(ctx)
-		packing := extent.NewPacking(file.Extents)
-		getOffset := func(pass int) int64 {
-			if position := int64(ownCount*pass/len(passes)) * decrypt.PlaintextRowSize; position < packing.GetSize() {
-				return packing.Locate(position).Start
-			}
-			return file.Size
+	var runs []*outputsort.Run
+	for i, version := range request.Plaintexts {
+		routed := t.openFile(version).routedRun.Swap(nil)
+		if routed == nil || routed.job != request.RouteJobs[i] {
+			return protocol.Hash{}, fmt.Errorf("the payloads of %s are not routed", DescribeFile(version.Name))
 		}
-		for pass := range passes {
-			for _, e := range file.Extents.Intersect(extent.NewSet(getOffset(pass), getOffset(pass+1))) {
-				passes[pass] = append(passes[pass], plaintextRows{io.NewSectionReader(reader, e.Start, e.GetSize()), int(e.GetSize() / decrypt.PlaintextRowSize)})
-			}
-		}
-		rowCount += ownCount
-	}
-	sorter := outputsort.New(t.part, rowCount)
-	defer t.goroutines.Go(sorter.Discard)
-	for _, pass := range passes {
-		for _, rows := range pass {
-			payloads := sorter.Extend(rows.rowCount)
-			if err := decrypt.ExtractPayloads(ctx, rows.source, rows.rowCount, payloads); err != nil {
-				return protocol.Hash{}, err
-			}
-		}
-		if err := sorter.RoutePayloads(ctx); err != nil {
-			return protocol.Hash{}, err
-		}
+		runs = append(runs, routed.Run)
+		defer t.goroutines.Go(routed.Discard)
 	}
 	output := t.openFile(request.Output)
 	output.preallocation.end()
-	return sorter.Finish(ctx, output.File)
+	return outputsort.Write(ctx, t.part, runs, output.File)
 }

@@ -127,7 +127,11 @@ func TestPoolDecryptsAndSortsAList(t *testing.T) {
 		}})
 		mix.Slices, files = append(mix.Slices, roundrecord.DecryptedSlice{Slice: rows, Plaintexts: plaintexts.Hash}), append(files, combine.Output)
 	}
+	// The first sort uses up the early routing.
 	root := expectResult[job.Done](f, job.SortOutputs{Task: f.newTask(), Plaintexts: files[1:]}).OutputRoot
+	if repeated := expectResult[job.Done](f, job.SortOutputs{Task: f.newTask(), Plaintexts: files[1:]}).OutputRoot; repeated != root {
+		t.Errorf("the second sort has root %s, expected %s", repeated, root)
+	}
 	expectedOutputs, expectedRoot := testnet.SortOutputs(payloads)
 	f.mixer.Start(job.SetMix{Round: 1, Mix: mix, Files: files, OutputRoot: root})
 	storage := parts.NewStorage(directory, nil)

@@ -7,6 +7,7 @@ import (
 
 	"petrel.example/petrel/internal/machine"
 	"petrel.example/petrel/internal/machine/cascade/job"
+	"petrel.example/petrel/internal/service/mixer/outputsort"
 	"petrel.example/petrel/protocol"
 )
 
@@ -23,6 +24,7 @@ type round struct {
 	ownProof        ownProof
 	files           map[job.File]*poolFile
 	outputs         map[protocol.Hash]*poolFile // By output root.
+	splitters       map[scope][]outputsort.Splitter
 	preparedOutputs *poolFile
 	transcript      *transcript
 
@@ -38,6 +40,7 @@ func newRound(m *Mixer, number uint64) *round {
 		cancelByTask: map[job.Task]context.CancelFunc{},
 		proofQueues:  map[job.Task]chan queuedProof{},
 		files:        map[job.File]*poolFile{},
+		splitters:    map[scope][]outputsort.Splitter{},
 		outputs:      map[protocol.Hash]*poolFile{},
 	}
 	r.ctx, r.cancel = context.WithCancel(m.ctx)

@@ -71,6 +71,9 @@ func (r *round) checkSlice(spec job.CheckSlice) work {
 		}
 		if err == nil && len(spec.Shares) > 0 {
 			err = r.Committee.VerifyCheckRow(row, roundrecord.DecryptedSlice{Shares: spec.Shares}.ListShareData())
+			if err == nil {
+				r.goroutines.Go(func() { r.getSplitters(r.ctx, []*poolFile{plaintexts}) }) // SortOutputs repeats a failed call.
+			}
 		}
 		return job.Done{}, rejectInvalidSlice(err, spec.File)
 	}

@@ -113,6 +113,8 @@ func StartWorker(layout *pool.Layout, config WorkerConfig) *Worker {
 	prepareShareTask.handle(w, rangeTask.prepareShare)
 	proveTask.handle(w, rangeTask.proveShuffle)
 	readTask.handle(w, rangeTask.readFile)
+	routeTask.handle(w, rangeTask.routePayloads)
+	sampleTask.handle(w, rangeTask.samplePayloads)
 	shareTask.handle(w, rangeTask.writeShare)
 	shuffleTask.handle(w, rangeTask.shuffleList)
 	sortTask.handle(w, rangeTask.sortOutputs)

@@ -37,6 +37,7 @@ type workFile struct {
 
 	preparedShares map[roundrecord.Slice]*preparedShare // Of the last list. Worker.mutex guards the map.
 	inputSum       atomic.Pointer[shuffle.InputSum]     // Of the input list.
+	routedRun      atomic.Pointer[routedRun]            // Of a slice's plaintexts.
 	preallocation  preallocation                        // Of the outputs.
 }
 
@@ -135,6 +136,7 @@ func (t rangeTask) dropFile(_ context.Context, request dropRequest) (pool.Empty,
 		t.removeFile(file)
 	}
 	file.releaseColumns()
+	file.routedRun.Store(nil)
 	return pool.Empty{}, nil
 }
 

@@ -22,24 +22,29 @@ type sortedRange struct {
 	sortedCount int
 }
 
-// sortOnRanges gives each range the payloads of its rows, in passCount passes.
-func sortOnRanges(payloads []protocol.Payload, ranges partition.Partition, passCount int) []*sortedRange {
+// sortOnRanges gives each range the payloads of its rows, in runCount runs. The first payloads are the sample.
+func sortOnRanges(payloads []protocol.Payload, ranges partition.Partition, runCount int) []*sortedRange {
+	splitters := ChooseSplitters(ranges, payloads[:min(len(payloads), SamplesPerRange*ranges.CountRanges())])
+	runsByRange := make([][]*Run, ranges.CountRanges())
+	for i := range runCount {
+		cryptotest.Must(pooltest.RunParts(context.Background(), ranges, func(ctx context.Context, part partition.Part) (bool, error) {
+			own := payloads[min(part.Bounds[part.Index]*8, len(payloads)):min(part.Bounds[part.Index+1]*8, len(payloads))]
+			own = own[len(own)*i/runCount : len(own)*(i+1)/runCount]
+			run := NewRun(len(own))
+			for index := range own {
+				*run.GetTarget(index) = own[index]
+			}
+			runsByRange[part.Index] = append(runsByRange[part.Index], run)
+			return true, run.Route(ctx, part, splitters)
+		}))
+	}
 	return cryptotest.Must(pooltest.RunParts(context.Background(), ranges, func(ctx context.Context, part partition.Part) (_ *sortedRange, err error) {
-		own := payloads[min(part.Bounds[part.Index]*8, len(payloads)):min(part.Bounds[part.Index+1]*8, len(payloads))]
-		sorter, result := New(part, len(own)), new(sortedRange)
-		defer sorter.Discard()
-		for pass := range passCount {
-			added := own[len(own)*pass/passCount : len(own)*(pass+1)/passCount]
-			getTarget := sorter.Extend(len(added))
-			for index := range added {
-				*getTarget(index) = added[index]
-			}
-			if err := sorter.RoutePayloads(ctx); err != nil {
-				return nil, err
-			}
+		result := new(sortedRange)
+		for _, run := range runsByRange[part.Index] {
+			result.sortedCount += len(run.keys)
+			defer run.Discard()
 		}
-		result.sortedCount = len(sorter.keys)
-		result.root, err = sorter.Finish(ctx, &result.outputs)
+		result.root, err = Write(ctx, part, runsByRange[part.Index], &result.outputs)
 		return result, err
 	}))
 }
@@ -95,7 +100,7 @@ func BenchmarkSort(b *testing.B) {
 			b.Run(fmt.Sprint(rowCount, "/", rangeCount), func(b *testing.B) {
 				payloads := cryptotest.DrawPayloads(rowCount)
 				for b.Loop() {
-					sortOnRanges(payloads, partition.New(rowCount, slices.Repeat([]int{1}, rangeCount)), 1+rowCount/400_000)
+					sortOnRanges(payloads, partition.New(rowCount, slices.Repeat([]int{1}, rangeCount)), 9)
 				}
 			})
 		}
