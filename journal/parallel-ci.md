@@ -19,7 +19,8 @@ Each suite ran once on four cores of a 32-core virtual machine whose other cores
 | The services, in two halves | 75 and 43 | 126 and 54 |
 | `client/payout`; `examples/wallet` | 50; 31 | 93; 61 |
 | The services under the race detector | 240 | 694 |
-| Two attacks under the race detector | 297 | |
+| Two attacks under the race detector | 297 | 1,083 |
+| `simulation`; a quarter of `simulator` | 336; 37 | 1,310; 114 |
 | The sample of the simulation | 77 | 261 |
 
 ## Options
