@@ -49,14 +49,16 @@ A full round is refused before its submissions are verified, so the refused load
 
 ## Measurements
 
-One run each, with five operators on two cores of a machine that other programs also loaded.
+Five operators shared two cores of a machine that other programs also loaded. The second figures are from a later run, with the cache of bodies on the worker.
 
 | Load | | 0.4.0 | Now |
 |---|---|---|---|
-| 8,000 a second for 8 rounds of 10 s, with a limit of 667 MiB | Peak memory | 708 MiB | 612 MiB |
-| | Slowest round | 148 s | 72 s |
-| | Rows a second, from the first cutoff to the last publication with rows | 2,040 | 2,000 |
-| 4,000 a second for 16 rounds of 12 s | Slowest round | 218 s, on another day | 65 s, with tests running on the same cores |
+| 8,000 a second for 8 rounds of 10 s, with a limit of 667 MiB | Peak memory | 708 MiB | 612 and 602 MiB |
+| | Slowest round | 148 s | 72 and 76 s |
+| | Rows a second, from the first cutoff to the last publication with rows | 2,040 | 2,000 and 1,760 |
+| 4,000 a second for 16 rounds of 12 s | Slowest round | 218 s, on another day | 65 and 71 s |
+
+What is published under overload was not compared with isolated rounds, because the machine's speed varied more than the difference would.
 
 On nine pools of four machines with 22 GB free each, the first run stopped at 5,806,570 submissions. The coordinator's disk was still charged with 3.8 kB a row, although the workers keep the transcript, and no output named the limit.
 A pool's workers now count, and refusals, a metric and the log name the limit.

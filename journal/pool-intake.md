@@ -88,6 +88,11 @@ Three operators and the load generator shared three cores and one disk, with sin
 A receipt from a pool takes twice the syncs, and its nine processes nearly filled the three cores. At first each worker made a batch every 4 ms, as a single process does, which multiplies the lane's batches and can exhaust its quota.
 The interval now grows with the pool, and the four streams that write to a worker's disk share their syncs. Neither change was measured by itself.
 
+## The default operator
+
+`petrel demo --submissions 10000` on three loaded cores took 9.2, 8.9 and 8.5 s from the cutoff, alternating with 8.5, 7.7 and 9.4 s for release 0.4.0. The first of ours had six shuffles, and the others nine.
+That build also has every other change since the release, and the noise exceeds the difference.
+
 ## Not done
 
 - Nothing here has run on separate machines, so the link times above are calculated, and 100,000 submissions a second are not measured.
