@@ -32,6 +32,10 @@ The first was the most serious, and no rule of the design covers it. It showed f
 | The own proof is skipped only in its layout | `findOwnProof` |
 | A fresh transfer key, applied at the offset | `encryptShare`, `TransferKey.newStream` |
 | A plain share comes from the gated version | `checkGate` compares that version's own hash. |
+| Both holders sync before `BatchVerified` | `StoreBodies` precedes the report. The locator then asks each layout what it has. |
+| No worker sees a signed header before its sync | `appendParcel` returns it unsigned, and `waitForSignature` waits for the step's release. |
+| Bodies are deleted only with their label | `DeleteLabelsBelow` is the only deletion. |
+| No signature without a stored batch's body | `SetLacksBodies`, from the next tick on. The header is kept, in place of a recorded loss. |
 | Download rate does not end a layout | Only a broken or silent LAN connection does. |
 | Same release, mutual TLS, member list | `admitConnection` |
 | Worker keys open no stream | `serveConnection` and `checkResponder`. The identity key's other signatures start with a domain string, so none parses as a certificate. |
@@ -56,6 +60,8 @@ Tests with a star are new.
 | A missing or repeated partial result | `shuffle.TestMissingOrRepeatedPartialResultFailsWithoutBlame`, `mixer.TestMissingPartialResultBlamesNobody` |
 | Serving early, or exact sizes | `shuffle.TestUnfinishedRangeSendsNothingAndNoRangeServes`, `TestTwoJobsShareTheirMessageSizesAndNoSecret` |
 | Checking a hint twice or early | `shuffle.TestNoRangeReadsAHintThatAnotherLacksOrHasChecked`, `mixer.TestHintOfARangeIsNotCheckedWithAGap`* |
+| Cover from header counts or a failed lookup. Deleting a batch by its hash. | `admission.TestCopiesOnSeveralWorkersAreNoCoverAndShareTheirBody`*, `TestWorkersGiveReceiptsAndAddNoCopy` |
+| Sealing without a lost batch | `workertest.TestOperatorSignsOnlyWhileItHasItsBodies`, `admission.TestLostBodyIsFetchedFromAPeer` |
 
 `byzantinetest.TestPoolsReleaseNoShareBeforeTheGate`* joins them: nine operators, 20,480 rows, and two honest pools of two workers on real sockets. The last shuffler tags a row, the decision is delayed,
 a worker is replaced, and a worker of a malicious operator keeps asking for every share. Its last four runs took 48 to 78 s on three busy cores. That load got honest operators skipped, with and
@@ -71,3 +77,4 @@ That run kept too little to identify the chain. The test now verifies every shar
 - Four peers may hold 2,048 connections of workers, and as many sockets of unfinished dials. That fits the 4,096 reserved descriptors only while the public API leaves some of its share.
 - A worker that resumes after a pause serves its former layout until it reads a closed connection. A peer with the old announcement then gets bytes that fail their hash. A paused worker was
   tested only against honest peers, in `workertest`.
+- The archive's parts and the workers' public API were not attacked.

@@ -1,7 +1,7 @@
 # Is every test that changed after release 0.4.0 as strict?
 
 A model that wrote none of the changes compared each test, helper and test constant of commit 0de9c9d with its successor, by name and across moved files.
-**The last commit covered is 5d07bb7.** Tests that were both added and changed since 0de9c9d were checked only where a commit's subject said so. Unless a row says "run", the verdict comes from reading.
+**The last commit covered is bc819f1.** Tests that were both added and changed since 0de9c9d were checked only where a commit's subject said so. Unless a row says "run", the verdict comes from reading.
 
 ## Strictness that was lost
 
@@ -13,6 +13,7 @@ A model that wrote none of the changes compared each test, helper and test const
 | `operator.TestFaultTimersCountOnlyRunningTime` | Nothing checked that a fault outlasts a pause, or that a pause is no hung sync. | `TestPauseOfTheProcessClearsNoFault`, `TestPauseDuringASyncIsNoHungDisk` |
 | `inputset.checkInputCounts` | It no longer checked that publication frees the bodies, which moved to the workers. | It checks the worker. |
 | `cascade.TestSharedCoresStartNoDiagnosis` | It counted probes, which a diagnosis may omit. | It counts processor tests too. |
+| `api.TestLookupIndexesEachRoundOnceAndDetectsDamage` | Its successor has one round in place of 20. | `TestLookupKeepsTheIndexesOfManyRounds` |
 
 One check has no successor: that the previous release refuses an upgraded data directory. The store's format is still 4, so release 0.4.0 does not refuse it.
 
@@ -28,6 +29,7 @@ One check has no successor: that the previous release refuses an upgraded data d
 | Five tests of moving faults and slowdowns | The same plans and limits in `scenarios.jsonl`. The families' limits, the score and the seed counts without `-short` are unchanged. |
 | Expected failures | Each names its error now. Three became assertions of accepted limits, and the refused payload a regular test. |
 | The stored cluster of 0.1.0 | One of each of four releases |
+| The check of public signatures | It follows types, and permits an internal one that has a public alias. |
 | The link's rate controllers | The same values, some as literals |
 | Payouts, in Go and TypeScript | The same cases, most also with an outbox. The wallet example no longer fails each statement of the library's loop, which `client/payout` does. |
 

@@ -145,6 +145,41 @@ func (b *diskBackend) expectProofs(t *testing.T, server http.Handler, buildCount
 	}
 }
 
+// countingBackend counts how often input IDs are opened. A proof opens them once, and a build once more.
+type countingBackend struct {
+	api.Backend
+	openCount atomic.Int64
+}
+
+func (b *countingBackend) OpenUncheckedInputIDs(round uint64) (api.UncheckedFile, error) {
+	b.openCount.Add(1)
+	return b.Backend.OpenUncheckedInputIDs(round)
+}
+
+func TestLookupKeepsTheIndexesOfManyRounds(t *testing.T) {
+	const roundCount, inputCount = 20, 17 // A smaller round needs no index.
+	cluster, _ := startOperator(t)
+	var ids []protocol.SubmissionID
+	for label := range uint64(roundCount) {
+		ids = append(ids, cluster.AddSubmissions(cluster.GenerateSubmissions(label+1, inputCount))[0].SubmissionID)
+		cluster.PublishRound()
+	}
+	backend := &countingBackend{Backend: cluster.Servers[0].Config.Backend}
+	server := api.New(api.Config{Network: cluster.Network.Network, Backend: backend})
+	countOpens := func() int64 {
+		for index, id := range ids {
+			var lookup wire.Lookup
+			if json.Unmarshal(serveLookup(server, id).Body.Bytes(), &lookup); lookup.Round != uint64(index+1) {
+				t.Fatalf("%s in round %d, expected round %d", lookup.Status, lookup.Round, index+1)
+			}
+		}
+		return backend.openCount.Swap(0)
+	}
+	if first, second := countOpens(), countOpens(); first <= roundCount || second != roundCount {
+		t.Errorf("%d and then %d opens, expected builds and then only %d proofs", first, second, roundCount)
+	}
+}
+
 func TestLookupIndexesARoundOnceAndDetectsDamage(t *testing.T) {
 	for name, inputCount := range map[string]int{"in memory": 4000, "stored": 5000} {
 		t.Run(name, func(t *testing.T) {

@@ -257,3 +257,32 @@ func TestLastWorkerHandsOverItsBodies(t *testing.T) {
 	}
 	c.requireBody(batch)
 }
+
+// A malicious source gives equal bodies to both workers, in batches whose counts add up to the minimum.
+func TestCopiesOnSeveralWorkersAreNoCoverAndShareTheirBody(t *testing.T) {
+	c := newCluster(t, 3, func(proposal *protocol.NetworkProposal) { proposal.MinRoundSize = 5 })
+	disks, submissions := c.openDisks(2), c.network.GenerateSubmissions(1, 3)
+	p, batches := c.startPool(disks...), []testnet.Batch{c.network.NewBatch(2, submissions[:2])}
+	for range 2 {
+		batches = append(batches, c.network.NewChildBatch(batches[len(batches)-1], submissions[:2]))
+	}
+	for index, batch := range batches {
+		if !p.workers[index%2].ReceiveFrame(2, encodeFrame(batch)) {
+			t.Fatalf("batch %d was not taken", index)
+		}
+		tip := roundrecord.NewTip(batch.Header)
+		c.waitUntil("a stored batch", func() bool { return c.getNode(1).config.Bodies.IsOnWorkers(tip) })
+	}
+	p.workers[1].ReceiveFrame(2, encodeFrame(batches[0])) // The machine discards it.
+	problem := p.workers[0].Submit(t.Context(), encodeAll(submissions[2:]))[0].Problem
+	if problem == nil || problem.Reason != wire.ReasonAwaitingSubmissions || problem.SubmissionCount != 3 {
+		t.Errorf("the refusal is %+v, expected one that counts 3 submissions", problem)
+	}
+	c.getNode(2).stop()
+	c.getNode(3).stop()
+	p.end()
+	c.startPool(disks[1])
+	for _, batch := range batches {
+		c.requireBody(batch)
+	}
+}
