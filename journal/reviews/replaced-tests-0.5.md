@@ -1,7 +1,7 @@
 # Is every test that changed after release 0.4.0 as strict?
 
 A model that wrote none of the changes compared each test, helper and test constant of commit 0de9c9d with its successor, by name and across moved files.
-**The last commit covered is bc819f1.** Tests that were both added and changed since 0de9c9d were checked only where a commit's subject said so. Unless a row says "run", the verdict comes from reading.
+**The last commit covered is 511cfab.** Tests that were both added and changed since 0de9c9d were checked only where a commit's subject said so. Unless a row says "run", the verdict comes from reading.
 
 ## Strictness that was lost
 
