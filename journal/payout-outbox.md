@@ -40,11 +40,11 @@ Lists travel as one JSON parameter, so that a statement's text does not depend o
 |---|---|---|
 | `LISTED` | `= ANY(ARRAY(SELECT json_array_elements_text($1::text::json)))` | `IN (SELECT value FROM json_each($1))` |
 | `ROWS`, with the columns `value->>0`, `value->>1` and so on | `jsonb_array_elements($1::text::jsonb)` | `json_each($1)` |
-| An account or a withdrawal key, which is hexadecimal in the list so that JSON cannot change it | `convert_from(decode(value->>2, 'hex'), 'UTF8')` | `CAST(unhex(value->>2) AS TEXT)` |
+| An account or a withdrawal key, which is hexadecimal in the list so that JSON cannot change it | `convert_from(decode(value->>2, 'hex'), 'UTF8') COLLATE "default"` | `CAST(unhex(value->>2) AS TEXT)` |
 | `SKIP` | `FOR UPDATE SKIP LOCKED` | Empty |
 
 `UNDECIDED` below is `status <> 'published' AND status <> 'expired'`. With `status = 'pending'`, a planner with stale statistics scans the whole index of pending charges for each range.
-The transactions of steps 1, 3 and 4 also set `enable_seqscan = off`. No statement of the wallet runs in them.
+The transactions of steps 1, 3 and 4 and of a purge also turn off sequential scans, sorts, hash joins and merge joins. No statement of the wallet runs in them.
 
 ## A settlement
 

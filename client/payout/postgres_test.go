@@ -23,6 +23,7 @@ func TestPostgreSQL(t *testing.T) {
 		"NewSchema":           testNewSchemaHidesNothing,
 		"OpenDuringCharge":    testOpenDuringCharge,
 		"OutcomeDuringCharge": testOutcomeDuringCharge,
+		"KeyIndex":            testRefusalScansNoKeys,
 		"Deadlock":            testDeadlockIsRetried,
 		"StatementTimeout":    testStatementTimeoutSetsNothingAside,
 		"PausedWorker":        testPausedWorker,
@@ -81,6 +82,26 @@ func testNewSchemaHidesNothing(t *testing.T, l *testLedger) {
 	l.Store = l.openStore(recordSettlement)
 	expectError(t, l.debitAccount(charge), nil)
 	l.expectEntries(1, 0, 0)
+}
+
+// The table is so large that the planner scans it only if an expression cannot match the index.
+func testRefusalScansNoKeys(t *testing.T, l *testLedger) {
+	cryptotest.Must(l.db.Exec("INSERT INTO petrel_withdrawals SELECT number, 'order', repeat('0', 66) FROM generate_series(1, 100000) AS number"))
+	charges := l.generateCharges(1, 2)
+	for index := range charges {
+		charges[index].Account, charges[index].WithdrawalKey = "alice", "order"
+	}
+	expectError(t, l.debitAccount(charges[0]), nil)
+	expectError(t, l.reopenWith("").RunTransaction(t.Context(), func(tx *sql.Tx) error {
+		_, err := l.AddChargeTx(t.Context(), tx, charges[1])
+		expectError(t, err, sqlstore.ErrRepeatedWithdrawal)
+		var rowCount int
+		err = tx.QueryRow("SELECT seq_tup_read + idx_tup_fetch FROM pg_stat_xact_user_tables WHERE relid = 'petrel_withdrawals'::regclass").Scan(&rowCount)
+		if rowCount > 5 {
+			t.Errorf("the refusal has read %d withdrawal keys, expected at most 5", rowCount)
+		}
+		return err
+	}), nil)
 }
 
 func testOpenDuringCharge(t *testing.T, l *testLedger) {

@@ -64,6 +64,11 @@ const preparePostgreSQLTransaction = `SELECT set_config(name, value, true) FROM 
 	('tcp_keepalives_idle', '30', ''), ('tcp_keepalives_interval', '10', ''), ('tcp_keepalives_count', '3', '')
 	) AS settings (name, value, replaced_pattern) WHERE current_setting(name, true) ~ replaced_pattern;`
 
+// preferPostgreSQLIndexes leaves the planner only the plans whose cost does not grow with a table.
+const preferPostgreSQLIndexes = `SELECT set_config(name, 'off', true)
+	FROM unnest(ARRAY['enable_seqscan', 'enable_sort', 'enable_hashjoin', 'enable_mergejoin', 'jit']) AS name;
+	SET LOCAL max_parallel_workers_per_gather = 0`
+
 // The supported database systems.
 var (
 	SQLite = Dialect{
@@ -87,14 +92,14 @@ var (
 		chargeConcurrency:  8,
 		isListed:           "= ANY(ARRAY(SELECT json_array_elements_text($1::text::json)))",
 		listedRows:         "jsonb_array_elements($1::text::jsonb)",
-		decodeText:         "convert_from(decode(%s, 'hex'), 'UTF8')",
+		decodeText:         `convert_from(decode(%s, 'hex'), 'UTF8') COLLATE "default"`, // Its own, "C", matches no index.
 		lockSchema:         "SELECT pg_advisory_xact_lock(hashtext('petrel_checkpoint'))",
 		lockCheckpoint:     "LOCK TABLE petrel_checkpoint IN EXCLUSIVE MODE",
 		lockChargesShared:  "LOCK TABLE petrel_charges IN ROW EXCLUSIVE MODE",
 		lockCharges:        "LOCK TABLE petrel_charges IN EXCLUSIVE MODE",
 		skipLockedRows:     "FOR UPDATE SKIP LOCKED",
 		prepareTransaction: preparePostgreSQLTransaction,
-		beginBulkUpdate:    "SET LOCAL enable_seqscan = off; SET LOCAL jit = off",
+		beginBulkUpdate:    preferPostgreSQLIndexes,
 		disableCompression: "ALTER TABLE %s ALTER %s SET STORAGE EXTERNAL",
 		checkDeferred:      "SET CONSTRAINTS ALL IMMEDIATE", // ROLLBACK TO undoes it.
 		extendIdleTimeout: `SELECT set_config('idle_in_transaction_session_timeout', (60000 + 5 * $1::bigint)::text, true)

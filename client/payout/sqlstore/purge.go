@@ -158,7 +158,9 @@ func (s *Store) detachWithdrawalKeys(ctx context.Context, tx *sql.Tx, charges []
 	encodeHolders := func(holders []storedCharge) string {
 		return encodeList(holders, func(holder storedCharge) []string { return []string{encodeText(holder.account), holder.id} })
 	}
-	isHeld := "(account, submission_id) IN (SELECT " + s.dialect.formatTextColumn(0) + ", value->>1 FROM " + s.dialect.listedRows + ")"
+	// This reads the keys of each account once. IS TRUE makes the second list a hashed filter instead of a join.
+	isHeld := "account IN (SELECT " + s.dialect.formatTextColumn(0) + " FROM " + s.dialect.listedRows +
+		") AND (submission_id IN (SELECT value->>1 FROM " + s.dialect.listedRows + ")) IS TRUE"
 	err = executeInBatches(ctx, tx, "DELETE FROM petrel_withdrawals WHERE "+isHeld, chargesByStatus[wire.StatusExpired], encodeHolders)
 	if err != nil {
 		return err
