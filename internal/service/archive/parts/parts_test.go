@@ -66,6 +66,17 @@ func TestPartsAreReadAndHashedAsOneFile(t *testing.T) {
 	}
 }
 
+// A file of one chunk has one part, with the same name on whichever worker has it.
+func TestAddReplacesDamagedPartOnAnotherWorker(t *testing.T) {
+	dataPath, content := t.TempDir(), []byte("the content")
+	p, entry := newTestPool(t, dataPath), roundrecord.NewManifestEntry("file", content)
+	err := p.collectFile(1, archive.GetRoundDirectory(dataPath, 1), entry, []byte("wrong bytes"), entry.Size)
+	if err = errors.Join(err, p.storage.Add(1, entry, bytes.NewReader(content))); err != nil {
+		t.Fatal(err)
+	}
+	expectFile(t, p.storage, entry.Name, content)
+}
+
 func TestIncompleteOrWrongCopyIsNotRecorded(t *testing.T) {
 	dataPath := t.TempDir()
 	p, entry := newTestPool(t, dataPath), roundrecord.NewManifestEntry("file", make([]byte, 10))

@@ -68,5 +68,27 @@ func (s *Storage) Add(round uint64, entry protocol.ManifestEntry, content io.Rea
 	} else if contenthash.CombineChunks(size, hashes) != entry.Hash {
 		return fmt.Errorf("the workers' copy of %s does not match its hash", entry.Name)
 	}
+	if err := h.removeOtherCopies(file.parts); err != nil {
+		return err
+	}
 	return writeDescriptor(s.getRoundDirectory(round), entry.Name, d)
+}
+
+// removeOtherCopies deletes each of checked from all members but its holder. A reader takes the
+// first copy with the right size, which could otherwise be the damaged one that is being replaced.
+func (h *holders) removeOtherCopies(checked []locatedPart) error {
+	removeCopies := func(ctx context.Context, index int) (pool.Empty, error) {
+		var request removeRequest
+		for _, p := range checked {
+			if p.holder != h.members[index] {
+				request = removeRequest{p.key.Round, append(request.Names, p.key.Name)}
+			}
+		}
+		if len(request.Names) == 0 {
+			return pool.Empty{}, nil
+		}
+		return callMember(ctx, removeMethod, h.members[index], request)
+	}
+	_, err := pool.RunTasks(context.Background(), len(h.members), removeCopies)
+	return err
 }
