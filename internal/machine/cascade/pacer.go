@@ -81,7 +81,7 @@ func (p *pacer) updateTiming() {
 	p.silences.Update(exclusion.SilenceLimits{StopTimeout: p.getStopTimeout(),
 		PauseAllowance: p.getPauseAllowance()})
 	p.applyDiagnosis()
-	p.downloads.AdvanceTime(p.silences.GetUnreachable(), p.exclusions.GetExcluded())
+	p.downloads.AdvanceTime(p.silences.GetUnusableSources(), p.exclusions.GetExcluded())
 }
 
 // getRowsPerLink returns the rows of a list that cross one worker's link. A pool counts with no more

@@ -129,6 +129,13 @@ func (v *verifier) openGate(c *recordlog.Chain) (job.GatedList, error) {
 	return job.NewGatedList(list, c.GetFile(job.ListFile)), err
 }
 
+// isDecryptingEarlierChain reports whether a chain other than that of the current attempt has passed the gate.
+func (v *verifier) isDecryptingEarlierChain() bool {
+	return v.decisions.IsReleased(v.number) && slices.ContainsFunc(v.log.ListChains(), func(c *recordlog.Chain) bool {
+		return c != v.attempt.GetChain() && v.openRun(c).verified != nil
+	})
+}
+
 // planVerification gives the verifier each linked proof whose files are held.
 func (v *verifier) planVerification(c *recordlog.Chain, heldProvers machine.OperatorSet) {
 	key := workspace.TaskKey{Kind: workspace.VerifyTask, File: c.GetChainFile(job.ProofFile, 0)}

@@ -1,6 +1,8 @@
 package cascade
 
 import (
+	"time"
+
 	"petrel.example/petrel/internal/machine/cascade/exclusion"
 	"petrel.example/petrel/internal/machine/cascade/job"
 	"petrel.example/petrel/internal/machine/cascade/recordlog"
@@ -8,13 +10,15 @@ import (
 	"petrel.example/petrel/internal/machine/cascade/transfer"
 	"petrel.example/petrel/internal/machine/cascade/transfer/sources"
 	"petrel.example/petrel/internal/roundrecord"
+	"petrel.example/petrel/protocol"
 )
 
 // waiter says whom the current attempt is waiting for, and with which allowance.
 type waiter struct {
 	*components
-	verifier *verifier
-	accuser  *accuser
+	verifier                 *verifier
+	accuser                  *accuser
+	sinceCompetingDecryption timing.Stopwatch
 }
 
 // awaitStage waits for the attempt's next stage. Nobody else sees the link between its
@@ -28,7 +32,17 @@ func (w *waiter) awaitStage() {
 		w.disputes.Detect(sender, receiver, w.delays.GetCharge(receiver) > w.timing.GetImplicitComplaintCharge())
 	}
 	if !w.disputes.IsDisputed(sender) || w.planPublication(sender, receiver) {
-		w.delays.AwaitWork(receiver, a.Lists[position].Scope, w.timing.Step)
+		w.awaitComputation(receiver, a.Lists[position].Scope, w.timing.Step)
+	}
+}
+
+// awaitComputation waits for a stage or a proof. Decrypting an earlier chain can occupy an honest
+// peer's cores, so a round that is not late does not charge reachable peers for one budget of that time.
+func (w *waiter) awaitComputation(peer int, scope protocol.Hash, allowance time.Duration) {
+	isExcused := w.verifier.isDecryptingEarlierChain() &&
+		w.sinceCompetingDecryption.GetElapsed(w.timing.Now) <= w.timing.GetBudget()
+	if !isExcused || w.timing.IsLate || w.silences.GetUnreachable().Contains(peer) {
+		w.delays.AwaitWork(peer, scope, allowance)
 	}
 }
 
@@ -70,7 +84,7 @@ func (w *waiter) awaitProofRecords(c *recordlog.Chain) {
 			w.delays.AwaitOverdueWork(s.Operator)
 		}
 		if c.Proofs[index] == nil {
-			w.delays.AwaitWork(s.Operator, c.StageID, timing.ProofStepCount*w.timing.Step)
+			w.awaitComputation(s.Operator, c.StageID, timing.ProofStepCount*w.timing.Step)
 		}
 	}
 }

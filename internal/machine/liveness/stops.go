@@ -28,14 +28,13 @@ func getHeartbeatInterval(isFrequent bool) time.Duration {
 	return heartbeatInterval
 }
 
-// HasStopped reports whether the frequent heartbeats of operator have stopped, here and at nearly every peer whose
-// own still arrive. The exceptions are at most half of a minority, so malicious peers and one stalled link cannot
-// make it true.
+// HasStopped reports whether the frequent heartbeats of operator have stopped, here and at every
+// peer whose own still arrive. A malicious peer can make it false, but cannot make it true.
 func (d *Detector) HasStopped(operator int) bool {
 	timeout := stopGapFactor * (d.medianGap - heartbeatInterval + frequentHeartbeatInterval)
 	return d.peers[operator].isFrequent && d.GetIdleTime(operator) > max(timeout, minIdleTime) && d.selectPeers(func(observer int) bool {
 		return d.peers[observer].isFrequent && !d.isIdle(observer) && !d.peers[observer].idle.Contains(operator)
-	}).Len() <= d.env.GetMaxFaultCount()/2
+	}) == 0
 }
 
 func (d *Detector) isIdle(operator int) bool { return d.GetIdleTime(operator) > minIdleTime }

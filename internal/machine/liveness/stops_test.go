@@ -5,21 +5,20 @@ import (
 	"time"
 )
 
-func TestPeerHasStoppedOnlyIfAtMostTwoOperatorsHearIt(t *testing.T) {
+func TestPeerHasStoppedOnlyIfNoOperatorHearsIt(t *testing.T) {
 	for name, test := range map[string]struct {
-		infrequentPeer, hearingCount int
-		expected                     bool
+		infrequentPeer, hearingPeer int
+		expected                    bool
 	}{
-		"idle everywhere":             {0, 0, true},
-		"heard by two peers":          {0, 2, true},
-		"heard by three peers":        {0, 3, false},
-		"without frequent messages":   {2, 0, false},
-		"observer that is not mixing": {9, 3, true},
+		"idle everywhere":           {0, 0, true},
+		"heard by one peer":         {0, 9, false},
+		"without frequent messages": {2, 0, false},
+		"observer of release 0.2.0": {9, 9, true},
 	} {
 		f, isFrozen := newFixture(), false
 		f.getGap = func(peer int) time.Duration { return getHeartbeatInterval(peer != test.infrequentPeer) }
 		f.editHeartbeat = func(peer int, heartbeat *Heartbeat) {
-			if heartbeat.IsFrequent = peer != test.infrequentPeer; isFrozen && peer <= 9-test.hearingCount {
+			if heartbeat.IsFrequent = peer != test.infrequentPeer; isFrozen && peer != test.hearingPeer {
 				heartbeat.Idle.Add(2)
 			}
 		}

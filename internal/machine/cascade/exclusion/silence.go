@@ -20,7 +20,7 @@ type FailureDetector interface {
 	IsSuspected(operator int) bool
 	// GetIdleTime returns how long ago anything arrived from operator.
 	GetIdleTime(operator int) time.Duration
-	// HasStopped reports whether operator was sending frequent heartbeats, and hardly any operator receives them any more.
+	// HasStopped reports whether operator was sending frequent heartbeats, and no operator receives them any more.
 	HasStopped(operator int) bool
 	// GetTimeout returns the idle time after which a peer is suspected. It grows with the load.
 	GetTimeout() time.Duration
@@ -29,6 +29,7 @@ type FailureDetector interface {
 // SilenceLimits are the silences that a round's size and hardware explain.
 type SilenceLimits struct {
 	// StopTimeout, unless it is 0, is the idle time after which a peer that has stopped is unreachable.
+	// Any other peer is then only avoided as a source.
 	StopTimeout time.Duration
 	// PauseAllowance is the silence for which an unreachable peer is not yet accused.
 	PauseAllowance time.Duration
@@ -56,7 +57,7 @@ func NewSilences(exclusions *Set, roundTiming *timing.Timing, detector FailureDe
 		outageTimes: make([]time.Duration, exclusions.env.OperatorCount()+1), accusedAt: map[exclusionKey]time.Duration{}}
 }
 
-// Update chooses the unreachable operators, from which the round downloads nothing.
+// Update chooses the unreachable operators.
 func (s *Silences) Update(limits SilenceLimits) {
 	s.limits, s.unreachable = limits, s.env.SelectOperators(s.detector.IsSuspected)
 	if limits.StopTimeout == 0 {
@@ -70,6 +71,18 @@ func (s *Silences) Update(limits SilenceLimits) {
 	if (s.unreachable | idle).Len() <= s.timing.MaxFaultCount {
 		s.unreachable |= idle
 	}
+}
+
+// GetUnusableSources returns the operators from which the round downloads nothing: the unreachable ones, and those
+// that are idle here although others hear them. Changing a source excludes nobody, so it needs no confirmation.
+func (s *Silences) GetUnusableSources() machine.OperatorSet {
+	unusable := s.unreachable | s.env.GetPeers()&s.env.SelectOperators(func(peer int) bool {
+		return s.limits.StopTimeout > 0 && s.detector.GetIdleTime(peer) > s.limits.StopTimeout
+	})
+	if unusable.Len() > s.timing.MaxFaultCount {
+		return s.unreachable
+	}
+	return unusable
 }
 
 // AddUnreachable treats peers as silent until the next Update.
