@@ -29,6 +29,7 @@ func TestCharger(t *testing.T) {
 		"CancelledCaller": testCancelledCallerAffectsNoOther,
 		"UnusualText":     testUnusualTextIsStoredExactly,
 		"Purge":           testPurge,
+		"UnknownAccount":  testRefusalOfUnknownAccountFailsTheCharge,
 	})
 }
 
@@ -243,4 +244,15 @@ func testPurge(t *testing.T, l *testLedger) {
 	l.payDue()
 	l.expectEntries(len(expired)+4, 1, len(expired)+3)
 	l.expectRowCount("petrel_withdrawals", 1)
+}
+
+// The function names its refusal by a login, and not by the charge's account.
+func testRefusalOfUnknownAccountFailsTheCharge(t *testing.T, l *testLedger) {
+	charger := l.NewCharger(func(context.Context, *sql.Tx, []payout.Charge) (map[string]error, error) {
+		return map[string]error{"login": errInsufficientFunds}, nil
+	})
+	for _, err := range addAll(t.Context(), l.generateCharges(1, 3), charger) {
+		expectError(t, err, errInsufficientFunds)
+	}
+	l.expectRowCount("petrel_charges", 0)
 }

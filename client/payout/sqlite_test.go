@@ -6,6 +6,7 @@ import (
 	"database/sql/driver"
 	"errors"
 	"fmt"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -146,4 +147,16 @@ func testOpenWaitsForAWriter(t *testing.T, l *testLedger) {
 		}
 	}), nil)
 	expectError(t, <-results, nil)
+}
+
+// SQLite would read the UTF-8 bytes of each listed account as UTF-16.
+func TestUTF16DatabaseIsRefused(t *testing.T) {
+	t.Parallel()
+	db := cryptotest.Must(sql.Open("sqlite", filepath.Join(t.TempDir(), "wallet.db")))
+	defer db.Close()
+	db.SetMaxIdleConns(0) // The store must find the encoding on a new connection.
+	cryptotest.Must(db.Exec("PRAGMA encoding = 'UTF-16le'; CREATE TABLE entries (kind TEXT, subject TEXT)"))
+	if _, err := sqlstore.OpenOutbox(t.Context(), db, sqlstore.SQLite); err == nil || !strings.Contains(err.Error(), "UTF-8") {
+		t.Errorf("error %v, expected one that names UTF-8", err)
+	}
 }

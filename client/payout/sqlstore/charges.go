@@ -5,6 +5,8 @@ import (
 	"context"
 	"database/sql"
 	"errors"
+	"fmt"
+	"maps"
 	"slices"
 	"time"
 	"unicode/utf8"
@@ -77,16 +79,30 @@ func (s *Store) addCharges(ctx context.Context, tx *sql.Tx, charges []payout.Cha
 		return nil, err
 	}
 	if accepted, _ := refusals.partitionCharges(inserted); len(accepted) > 0 {
-		debitRefusals, err := debit(ctx, tx, slices.Clone(accepted))
-		if err != nil {
+		if err := debitCharges(ctx, tx, accepted, debit, refusals); err != nil {
 			return nil, err
-		}
-		for _, charge := range accepted {
-			refusals[charge.Account] = debitRefusals[charge.Account]
 		}
 	}
 	_, refused := refusals.partitionCharges(inserted)
 	return refusals, s.deleteCharges(ctx, tx, refused)
+}
+
+// debitCharges fails if debit refuses an account that charges lack. Ignoring
+// that refusal would release a signature without a debit.
+func debitCharges(ctx context.Context, tx *sql.Tx, charges []payout.Charge, debit DebitFunc, refusals refusalMap) error {
+	result, err := debit(ctx, tx, slices.Clone(charges))
+	if err != nil {
+		return err
+	}
+	unmatched := maps.Clone(result)
+	for _, charge := range charges {
+		refusals[charge.Account] = result[charge.Account]
+		delete(unmatched, charge.Account)
+	}
+	if err := errors.Join(slices.Collect(maps.Values(unmatched))...); err != nil {
+		return fmt.Errorf("a key of the DebitFunc's refusals is not the Account of one of its charges: %w", err)
+	}
+	return nil
 }
 
 // refusalMap holds the refusals of one call of addCharges, by account. A nil value is no refusal.

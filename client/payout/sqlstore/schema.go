@@ -3,6 +3,7 @@ package sqlstore
 import (
 	"context"
 	"database/sql"
+	"errors"
 	"fmt"
 	"slices"
 )
@@ -45,11 +46,25 @@ var schema = []relation{
 func (s *Store) createSchema(ctx context.Context) error {
 	var missing []relation
 	err := s.runLocked(ctx, "", func(tx *sql.Tx) (err error) {
+		if err := s.checkTextEncoding(ctx, tx); err != nil {
+			return err
+		}
 		missing, err = s.selectMissingRelations(ctx, tx, schema)
 		return err
 	})
 	for index := 0; index < len(missing) && err == nil; index++ {
 		err = s.runLocked(ctx, s.dialect.lockSchema, func(tx *sql.Tx) error { return s.createRelation(ctx, tx, missing[index]) })
+	}
+	return err
+}
+
+// checkTextEncoding refuses a database that would change each listed account, as a SQLite file in UTF-16 does.
+func (s *Store) checkTextEncoding(ctx context.Context, tx *sql.Tx) error {
+	const expected = "petrel"
+	texts, err := queryRows(ctx, tx, scanText, "SELECT "+s.dialect.formatTextColumn(0)+" FROM "+s.dialect.listedRows,
+		`[["`+encodeText(expected)+`"]]`)
+	if err == nil && texts[0] != expected {
+		return errors.New("the database does not store text as UTF-8; convert a SQLite file with `sqlite3 OLD .dump | sqlite3 NEW`")
 	}
 	return err
 }

@@ -1,7 +1,8 @@
 import assert from "node:assert/strict";
-import { SqlStore } from "../dist/payout/index.js";
+import { test } from "node:test";
+import { SqlStore, wrapSqlite } from "../dist/payout/index.js";
 import { countRows, createCharge, expectBooks, generateIds, recordDebits, settleRounds } from "./support/books.js";
-import { testOutboxOnEachDatabase } from "./support/ledger.js";
+import { sqlite, sqliteSkipReason, testOutboxOnEachDatabase } from "./support/ledger.js";
 
 const generateCharges = ({ network }, label, count) => generateIds(label, count).map((id) => createCharge(network.network_id, id));
 
@@ -81,4 +82,10 @@ testOutboxOnEachDatabase("a charger", {
     const charges = generateCharges(net, 1, 3).map((charge, index) => ({ ...charge, account: `a\0${index % 2}`, withdrawalKey: "key" }));
     assert.deepEqual(await addAll(store.createCharger(recordDebits), [...charges, charges[0]]), ["ok", "ok", "repeated_withdrawal", "ok"]);
   },
+});
+
+test("a SQLite file in UTF-16, which would change each account, is refused", { skip: sqliteSkipReason }, async () => {
+  const connection = new sqlite.DatabaseSync(":memory:");
+  connection.exec("PRAGMA encoding = 'UTF-16le'; CREATE TABLE entries (entry TEXT)");
+  await assert.rejects(SqlStore.open(wrapSqlite(connection)), /UTF-8/);
 });

@@ -1,5 +1,6 @@
 // The tables of the store, which the Go package shares. journal/payout-outbox.md describes them.
-import type { Transaction } from "./sql-statements.js";
+import { check } from "../protocol/index.js";
+import { encodeText, type Transaction } from "./sql-statements.js";
 
 /** The primary key of both tables of ranges. */
 export const RANGE_KEY = "round, header_hash, first_index";
@@ -33,7 +34,9 @@ const SCHEMA: [kind: string, name: string, definition: string, packedColumn?: st
  * Creates the missing relations beside the existing ones. IF NOT EXISTS is not enough in PostgreSQL:
  * it searches only the first schema of search_path, and locks the table of an existing index.
  */
-export async function createSchema({ query, dialect: { lockStatements } }: Transaction): Promise<void> {
+export async function createSchema({ query, dialect }: Transaction): Promise<void> {
+  await checkTextEncoding({ query, dialect });
+  const { lockStatements } = dialect;
   let missing = SCHEMA;
   if (lockStatements) {
     await query(lockStatements.schema);
@@ -47,4 +50,12 @@ export async function createSchema({ query, dialect: { lockStatements } }: Trans
     await query(`CREATE ${kind} IF NOT EXISTS ${name} ${definition}`);
     if (lockStatements && packedColumn) await query(`ALTER TABLE ${name} ALTER ${packedColumn} SET STORAGE EXTERNAL`);
   }
+}
+
+/** Refuses a database that would change each listed account, as a SQLite file in UTF-16 does. */
+async function checkTextEncoding({ query, dialect }: Transaction): Promise<void> {
+  const statement = `SELECT ${dialect.formatTextColumn(0)} AS text FROM ${dialect.listedRows}`;
+  const [{ text }] = await query(statement, [JSON.stringify([[encodeText("petrel")]])]);
+  const advice = "convert a SQLite file with `sqlite3 OLD .dump | sqlite3 NEW`";
+  check(text === "petrel", `the database does not store text as UTF-8; ${advice}`);
 }
