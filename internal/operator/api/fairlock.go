@@ -13,7 +13,7 @@ type fairLock struct{ slots *fairness.Semaphore }
 
 func newFairLock() *fairLock { return &fairLock{fairness.NewSemaphore(1, 1)} }
 
-// newComputeLocks returns locks for short computations. One client gets half of the cores.
+// newComputeLocks returns locks for short computations. One client gets half of GOMAXPROCS.
 func newComputeLocks() *fairLock {
 	coreCount := int64(runtime.GOMAXPROCS(0))
 	return &fairLock{fairness.NewSemaphore((coreCount+1)/2, 2*coreCount)}

@@ -2,6 +2,7 @@ package api
 
 import (
 	"context"
+	"fmt"
 	"net/http"
 	"time"
 
@@ -40,7 +41,29 @@ func (s *Server) serveLookup(writer http.ResponseWriter, request *http.Request) 
 	if err != nil {
 		return err
 	}
-	return s.writeJSON(writer, request, lookup)
+	if lookup.Proof == nil || len(lookup.Proof.Amendments) > 0 {
+		return s.writeJSON(writer, request, lookup)
+	}
+	buffer := responseBuffers.Get().(*[]byte)
+	defer responseBuffers.Put(buffer)
+	*buffer = appendProvedLookup((*buffer)[:0], lookup)
+	return s.writeDocument(writer, request, *buffer)
+}
+
+// appendProvedLookup appends the JSON text of a lookup that has a proof without amendments.
+func appendProvedLookup(text []byte, lookup wire.Lookup) []byte {
+	text = fmt.Appendf(text, `{"submission_id":"%s","status":"%s"`, lookup.SubmissionID, lookup.Status)
+	if lookup.Round != 0 {
+		text = fmt.Appendf(text, `,"round":%d`, lookup.Round)
+	}
+	text = append(text, `,"proof":{"rounds":[`...)
+	for i := range lookup.Proof.Rounds {
+		if i > 0 {
+			text = append(text, ',')
+		}
+		text = lookup.Proof.Rounds[i].AppendJSON(text)
+	}
+	return append(text, "]}}"...)
 }
 
 func (s *Server) lookUpSubmission(ctx context.Context, id protocol.SubmissionID) (wire.Lookup, error) {

@@ -20,13 +20,42 @@ func (r *Receipt) AppendJSON(destination []byte) []byte {
 		appendHex(`,"root":"`, r.Batch.Root[:]).
 		appendHex(`","body":"`, r.Batch.Body[:]).
 		appendInt(`"},"index":`, r.Index)
-	text = appendArray(text, `,"path":`, r.Path, func(text jsonText, node *Hash) jsonText {
-		return append(text.appendHex(`"`, node[:]), `"`...)
-	})
-	text = appendArray(text, `,"signatures":`, r.Signatures, func(text jsonText, ack *Signature) jsonText {
-		return append(text.appendInt(`{"operator":`, ack.Operator).appendHex(`,"signature":"`, ack.Bytes[:]), `"}`...)
-	})
+	text = appendArray(text, `,"path":`, r.Path, appendHash)
+	return append(appendArray(text, `,"signatures":`, r.Signatures, appendSignature), '}')
+}
+
+// AppendJSON appends the same text that json.Marshal returns for p. An operator encodes one or two for every lookup.
+func (p *RoundProof) AppendJSON(destination []byte) []byte {
+	header := &p.Header
+	text := jsonText(destination).appendInt(`{"header":{"version":`, header.Version).
+		appendHex(`,"network_id":"`, header.NetworkID[:]).
+		appendUint(`","round":`, header.Round).
+		appendHex(`,"previous_header_hash":"`, header.Previous[:]).
+		appendHex(`","configuration_hash":"`, header.Configuration[:]).
+		appendInt(`","input_count":`, header.InputCount).
+		appendHex(`,"input_root":"`, header.InputRoot[:]).
+		appendHex(`","output_root":"`, header.OutputRoot[:]).
+		appendHex(`","header_hash":"`, header.HeaderHash[:])
+	if text = append(text, '"'); len(header.Signatures) > 0 {
+		text = appendArray(text, `,"signatures":`, header.Signatures, appendSignature)
+	}
+	if text = append(text, '}'); len(p.Leaves) > 0 {
+		text = appendArray(text, `,"leaves":`, p.Leaves, appendLeaf)
+	}
 	return append(text, '}')
+}
+
+func appendLeaf(text jsonText, leaf *InputLeaf) jsonText {
+	text = text.appendInt(`{"index":`, leaf.Index).
+		appendUint(`,"submission_id":"`, leaf.SubmissionID.Label).appendHex(`-`, leaf.SubmissionID.Hash[:])
+	return append(appendArray(text, `","path":`, leaf.Path, appendHash), '}')
+}
+
+func appendHash(text jsonText, hash *Hash) jsonText { return append(text.appendHex(`"`, hash[:]), '"') }
+
+func appendSignature(text jsonText, signature *Signature) jsonText {
+	text = text.appendInt(`{"operator":`, signature.Operator).appendHex(`,"signature":"`, signature.Bytes[:])
+	return append(text, `"}`...)
 }
 
 // jsonText is JSON under construction. Each method appends a literal prefix and then a value.
