@@ -50,6 +50,7 @@ Each file in [bugs/](bugs) records one bug: its finder, symptom, cause, fix, cos
 | [transport](transport.md) | Connections between operators |
 | [storage](storage.md) | Keeping confirmed writes, and detecting their loss |
 | [publication](publication.md) | Signing headers and storing transcripts |
+| [parallel-lookups](parallel-lookups.md) | Answering lookups in parallel, from a stored index |
 | [backfill](backfill.md) | Fetching missed transcripts |
 | [performance](performance.md) | Finding the bottleneck of a round |
 
@@ -100,6 +101,7 @@ Each file in [bugs/](bugs) records one bug: its finder, symptom, cause, fix, cos
 | [slowest-round-search](slowest-round-search.md) | Searching for the faults that delay a round most |
 | [removal-experiment](removal-experiment.md) | Whether a test fails when each safety rule is removed |
 | [fault-suite-load](fault-suite-load.md) | How many clusters the fault tests run at once |
+| [load-generator](load-generator.md) | Sending 100,000 requests a second, and checking 6,000,000 in bounded memory |
 | [fix-costs](fix-costs.md) | What the fixes of 0.4.0 cost |
 | [replaced-tests-review](reviews/replaced-tests-review.md) | Whether the changed tests are as strict as before |
 | [tests-of-fixes](tests-of-fixes.md) | What independent testers ran against 0.4.0, and their open leads |

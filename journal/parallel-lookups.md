@@ -1,0 +1,49 @@
+# Lookups in parallel, from a stored index
+
+An operator of 0.4.0 answered 2,565 lookups a second, and the goal is 15,000 at each of two, while a round of 6,000,000 runs. Each lookup held one global lock, parsed the
+round's record, read some 20 IDs one by one, and hashed a subtree of 256. A round that was not among the 32 MiB of cached indexes cost a checked pass over its IDs, and
+another for the content hash. At five years of rounds nearly every old round misses, and a miss admits three rounds of 350,000 a second.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Only remove the lock | 500 µs a lookup would take 7.5 cores from the round. |
+| The whole tree in memory | 384 MB for a round of 6,000,000, and no help for old rounds |
+| Subtrees of 16 in memory | 24 MB a round, so old rounds miss even more often |
+| **A B-tree of every fourth level, in a file** | 4.8 bytes a row on disk, and a header in memory. The page cache does the caching. |
+
+Only the last was built. A node has its Merkle hash and its first ID, so the descent that finds the ID also yields the path: for 6,000,000 rows, six reads of about 1 kB and some 100 hashes.
+
+Each tier is checked against the hash above it, up to the signed root, and the leaves of an absent ID must surround it. So neither file is trusted, and neither is hashed when it is opened. The index needs no sync, version,
+record entry or repair protocol: a lookup that fails rebuilds it and answers. Only if the rebuilt root is wrong are the IDs read with the archive's check, which starts their repair.
+Rounds of earlier releases get their index at their first lookup. A full disk leaves the nodes in the memory cache.
+
+The file is in the round's directory, and outlasts pruning. A separate cache directory would have grown by 440 GB in five years on the small disk of an operator that keeps its rounds on a second one.
+Rounds of up to 4,096 rows get no file.
+
+The index is built at publication, from unchecked parallel reads. My first plan kept the checked reader, whose one chunk buffer serializes the cores.
+For 6,000,000 rows the build took 0.58 s on four busy threads, file included. Lookups that arrive meanwhile wait for it and share it, and those in other rounds do not wait.
+Building it from the input set, before publication, would remove that wait, and is not done.
+
+## Results
+
+One operator process ran on two threads of a shared machine, at a load average of 100 to 290. A closed-loop client with 64 connections asked for random IDs of a real round of 60,000.
+
+| | Lookups a second | CPU time a lookup |
+|---|---|---|
+| 0.4.0 | 2,481; 2,549; 2,344 | 494; 484; 534 µs |
+| The B-tree, in parallel | 17,150; 17,520; 18,095 | 115; 113; 109 µs |
+| 0.4.0, in a busier series | 3,226; 1,863; 1,652 | 380; 634; 659 µs |
+| The B-tree | 19,175; 11,804; 14,014 | 103; 146; 130 µs |
+| And JSON without reflection | 14,331; 14,394; 14,376 | 127; 120; 127 µs |
+
+The noise hides the last change. `BenchmarkLookup`, which has no sockets, shows it: 72, 66 and 75 µs became 52, 62 and 56 µs. That benchmark took 83 µs with 60,000 rows and 86 µs with 6,000,000.
+
+## What is missed
+
+- **30,000 a second at a p99 of 0.2 s during a round is not measured.** With three operators mixing on the same two threads, `petrel loadgen --lookup-rate 5000` saw 1 ms at the median,
+  12 ms at p90 and 0.99 s at p99. All 273,412 proofs were valid.
+- **A round that is at most 5% slower is unlikely** if the coordinator shares its machine with a worker. 15,000 lookups a second take 1.6 of these threads, and about half of that is
+  HTTP. With equal ranges, the round waits for that machine. The remedies are a smaller range for that worker, or lookups on every worker, which would need a copy of the IDs and the index.
+- Reads from a cold disk are not measured. The upper tiers stay cached, so a lookup should need two.
