@@ -124,3 +124,60 @@ A call that finds no row for a closed label reads `petrel_purged_labels` last, a
 | `store.PurgeCharges(ctx, retention)` | |
 | A `payout.Metrics` in `Options.Metrics` | `petrel_payout_rounds_behind` (rounds past their cutoff and not consumed), `petrel_payout_cutoff_to_settlement_seconds` (of the last round) |
 | The store as a Prometheus collector | `petrel_payout_charge_duration_seconds` (a histogram); from an outbox also `petrel_payout_outbox_payments`, `petrel_payout_outbox_refused_payments` and `petrel_payout_outbox_oldest_seconds` (of those not refused) |
+
+## Measurements
+
+`tools/walletbench` ran everything on four virtual cores with AVX-512: nine operators, PostgreSQL 15 with synchronous commits, a delay proxy and the wallet. The other cores of the machine were fully loaded,
+which changed the time of the same verification from 1.9 to 3.5 s. The idle operators took 0.7 of a core. The measured round trip to the database was 1.7 ms. The workers of 0.4.0 were built from that release's code.
+Each time counts from the start of the worker's process, and the programs ran in turn.
+
+| Seconds, in three runs | 60,000 rows | 750,000 rows |
+|---|---|---|
+| Download and verification alone | 2.35, 2.55, 2.78 | 32.3, 33.3, 31.2 |
+| Outbox: payable | 2.48, 3.48, 3.11 | 37.3, 34.3, 33.5 |
+| To the verification before it | 1.06, 1.36, 1.12 | 1.15, 1.03, 1.08 |
+| Outbox: all paid | 2.85, 4.09, 3.56 | 42.8, 40.0, 39.2 |
+| Outbox: every outcome recorded | 2.98, 4.14, 3.70 | 45.3, 42.2, 41.4 |
+| 0.4.0 with the wallet's own bulk insert | 3.25, 4.78, 5.02 | 52.6, 48.6, 53.7 |
+| 0.4.0 as its guide showed | 127, 105, 106 | Not run; 22 minutes at that rate |
+| Largest memory of the worker: outbox; 0.4.0 | 315; 330 MiB | 491; 1,831 MiB |
+
+So batching the wallet's statements gains the most, 100 s of 106. Staging gains the rest: a third of the time to the commit, and three quarters of the memory. At 60,000 rows, other runs under changing load gave ratios from 0.75 to 1.5.
+The verifier is the limit. While it runs, it has 3 of the 4 cores, the operators 0.8 and PostgreSQL 0.3. Recording the outcomes then costs PostgreSQL about 16 µs a row.
+
+| Charges a second, with proof, signature, withdrawal key and debit | Runs |
+|---|---|
+| A `Charger` with 4,000 callers | 17,617, 20,768, 20,178; the best other run had 23,602 |
+| 0.4.0 with 80 callers and connections | 1,044, 1,406, 973 |
+| A `Charger` at a fixed 5,000; 10,000, once each | Median 27 and 39 ms, p99 67 and 142 ms |
+
+A charge costs the back end 73 µs of CPU time (28 to sign, 20 for the proof and 11 for the store's statements) and PostgreSQL 50 µs. At 30,000 a second that is 2.2 and 1.5 cores.
+The goal's rate and its p99 of 50 ms were not reached on four shared cores, and were not run on its sixteen. Eight round trips are 14 ms of each charge's latency.
+
+| Step | Result |
+|---|---|
+| Concurrent calls of `Authorize` share a batch of proofs | Not timed alone on a quiet machine. Before it, 7,200 to 9,000 a second at 1,000 callers; after it, 9,000 to 18,600. |
+| Eight open groups in place of four | No gain by itself. The first seven calls of each burst took one connection each, and the other 290 waited for one. |
+| A group forms after its `BEGIN`, and one transaction begins at a time | The median fell from 48 to 34 ms at 7,500 a second, and from 118 to 86 ms at 15,000. One run each. |
+| `Open` finds all tables with one query | 60 round trips fewer at each start; computed |
+
+A settled withdrawal with a key takes 826 bytes, 526 after a full vacuum, and 215 after a purge. Without a key, a purge leaves nothing.
+
+## Wrong guesses
+
+- **The delay proxy causes the charges' latency,** because its sleeps hold the scheduler's processors. A process of its own changed nothing measurable. It stays there, so that it cannot.
+- **`enable_seqscan = off` keeps a statement on its index.** The first purge of 750,000 charges took 236 s. `convert_from` gives its result the collation `C`, which matches no index, so each batch scanned all
+  withdrawal keys. So did each refused charge. A generic plan also sorted the whole label for each batch. It now takes 30 s (`TestPostgreSQL/KeyIndex`).
+- **Callers that each wait for their answer show the latency.** They travel through the proofs, the signatures and the database as one convoy. `--rate` schedules the requests instead.
+
+## Tests
+
+`TestBooksBalanceAfterACrashAtEachStep` settles 2,001 outputs and 30 refunds, with one refused payload, under a load of charges. It stops the worker before each distinct statement and after each distinct commit, 65 times in one run.
+There it kills the worker, or in a second run crashes PostgreSQL. The loop's older tests run a second time with an outbox, beside callback workers on the same database.
+
+## Left
+
+- The outputs are the last file of a download, and are staged only once their root matches. On a link that limits the verifier, their staging is not hidden. That was not measured.
+- A mirror in a local directory is staged after its verification, not during it.
+- Closing a network expires all of its pending charges in one transaction.
+- With an external payment system, the wallet can pay from a commit that a standby lacks, if the primary restarted while that commit waited. The new primary settles the round again with the same IDs, unless the network forks or is abandoned first.
