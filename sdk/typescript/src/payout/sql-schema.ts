@@ -1,6 +1,6 @@
 // The tables of the store, which the Go package shares. journal/payout-outbox.md describes them.
 import { check } from "../protocol/index.js";
-import { encodeText, type Transaction } from "./sql-statements.js";
+import type { Transaction } from "./sql-statements.js";
 
 /** The primary key of both tables of ranges. */
 export const RANGE_KEY = "round, header_hash, first_index";
@@ -55,7 +55,7 @@ export async function createSchema({ query, dialect }: Transaction): Promise<voi
 /** Refuses a database that would change each listed account, as a SQLite file in UTF-16 does. */
 async function checkTextEncoding({ query, dialect }: Transaction): Promise<void> {
   const statement = `SELECT ${dialect.formatTextColumn(0)} AS text FROM ${dialect.listedRows}`;
-  const [{ text }] = await query(statement, [JSON.stringify([[encodeText("petrel")]])]);
+  const [{ text }] = await query(statement, [JSON.stringify([[dialect.encodeText("petrel")]])]);
   const advice = "convert a SQLite file with `sqlite3 OLD .dump | sqlite3 NEW`";
   check(text === "petrel", `the database does not store text as UTF-8; ${advice}`);
 }
