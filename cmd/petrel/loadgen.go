@@ -148,12 +148,7 @@ func addHistoryCheckFlags(command *cobra.Command) (checkHistory func(*loadgen.Hi
 		if *summaryPath == "" {
 			return nil
 		}
-		// A path that cannot be written must not cost a whole run.
-		file, err := os.OpenFile(*summaryPath, os.O_WRONLY|os.O_CREATE, 0o666)
-		if err != nil {
-			return markUsageError(err)
-		}
-		return file.Close()
+		return markUsageError(checkWritable(*summaryPath)) // A wrong path must not cost a whole run.
 	}
 	return func(history *loadgen.History) error {
 		report, err := history.Check(command.Context(), *deadline)
@@ -173,6 +168,20 @@ func addHistoryCheckFlags(command *cobra.Command) (checkHistory func(*loadgen.Hi
 		}
 		return err
 	}
+}
+
+// checkWritable leaves path as it was.
+func checkWritable(path string) error {
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o666)
+	if err == nil {
+		defer os.Remove(path)
+	} else if errors.Is(err, os.ErrExist) {
+		file, err = os.OpenFile(path, os.O_WRONLY, 0)
+	}
+	if err != nil {
+		return err
+	}
+	return file.Close()
 }
 
 func writeLoadSummary(ctx context.Context, history *loadgen.History, path string) error {
