@@ -113,6 +113,22 @@ func writeIdentity(directory string) error {
 	return durable.SyncDirectory(directory)
 }
 
+// raiseVersion atomically gives the identity file FormatVersion, and keeps the result of checkIdentity.
+// It leaves a matching identity without a commit tag to renewIdentity.
+func raiseVersion(directory string) error {
+	loss, version, err := checkIdentity(directory)
+	switch {
+	case err != nil:
+		return err
+	case loss == LossCopied:
+		mismatching := appendChecksum(binary.BigEndian.AppendUint32(nil, FormatVersion))
+		return durable.WriteFile(filepath.Join(directory, identityName), mismatching, 0o600)
+	case version >= firstTaggedVersion:
+		return writeIdentity(directory)
+	}
+	return nil
+}
+
 // checkIdentity compares directory with its identity file, and returns that file's version, or 0.
 func checkIdentity(directory string) (_ Loss, version uint32, err error) {
 	path := filepath.Join(directory, identityName)

@@ -34,7 +34,8 @@ import (
 
 // FormatVersion is the version of the data directory's layout and records. Open
 // raises a lower one to it, so that a release that lacks today's rules refuses the data.
-const FormatVersion = 4
+// Since version 5, the bodies of batches and the files of rounds may be only on workers.
+const FormatVersion = 5
 
 const (
 	lockName       = "lock"
@@ -170,6 +171,11 @@ func (s *Store) openData(options Options) error {
 	if err := CheckFreeSpace(s.directory); err != nil {
 		return err
 	}
+	if version != 0 && version < FormatVersion {
+		if err := raiseVersion(s.directory); err != nil {
+			return err
+		}
+	}
 	if options.IsRestored {
 		if err := s.recordLoss(LossRestored); err != nil {
 			return err
@@ -182,7 +188,7 @@ func (s *Store) openData(options Options) error {
 		return err
 	}
 	if err = s.rememberDirectory(s.getPath(databaseName)); err == nil {
-		err = s.openCommitTag(loss == LossCopied || version < FormatVersion)
+		err = s.openCommitTag(loss == LossCopied || version < firstTaggedVersion)
 	}
 	if err != nil {
 		return errors.Join(err, s.close())

@@ -2,8 +2,12 @@ package faulttest
 
 import (
 	"bytes"
+	"crypto/sha256"
 	"fmt"
+	"io/fs"
+	"maps"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"testing"
 	"time"
@@ -14,10 +18,7 @@ import (
 
 // This follows docs/upgrading.md under load. Operator 9 stops with the others, but starts the old binary by mistake.
 func TestUpgradeFromPreviousReleaseLosesNothing(t *testing.T) {
-	previousExecutable := os.Getenv("PETREL_PREVIOUS_EXECUTABLE")
-	if previousExecutable == "" {
-		t.Skip("needs PETREL_PREVIOUS_EXECUTABLE")
-	}
+	previousExecutable := getPreviousExecutable(t)
 	t.Parallel()
 	currentExecutable := clustertest.GetExecutable(t)
 	acquireSlots(t, OperatorCount)
@@ -71,4 +72,55 @@ func TestUpgradeFromPreviousReleaseLosesNothing(t *testing.T) {
 			t.Errorf("%s verify: error %v, expected %q in:\n%s", verifier, err, expected, output)
 		}
 	}
+}
+
+func TestPreviousReleaseRefusesAnUpgradedDirectory(t *testing.T) {
+	previousExecutable := getPreviousExecutable(t)
+	t.Parallel()
+	acquireSlots(t, 3)
+	c := &Cluster{clustertest.OpenCluster(t, localcluster.Options{
+		Directory: t.TempDir(), Executable: previousExecutable, OperatorCount: 3, Parameters: clustertest.NewParameters(),
+	})}
+	c.RequireSuccess(c.StartAll(c.NewContext()))
+	c.WaitForRound(1, 1)
+	c.RequireSuccess(c.Close())
+	c.StartOperators(1, 2, 3)
+	c.WaitForRound(1, c.Client.GetOpenRound())
+	c.RequireSuccess(c.Close())
+
+	directory := c.GetOperatorDirectory(1)
+	before := readTree(t, directory)
+	output, err := exec.CommandContext(c.NewContext(), previousExecutable, "operator", "run", "--dir", directory).CombinedOutput()
+	const expected = "unsupported data format version 5"
+	if err == nil || !bytes.Contains(output, []byte(expected)) {
+		t.Errorf("error %v, expected %q in:\n%s", err, expected, output)
+	}
+	if after := readTree(t, directory); !maps.Equal(after, before) {
+		t.Errorf("the directory has changed from\n%v\nto\n%v", before, after)
+	}
+}
+
+// readTree returns the SHA-256 of each file below root, and an empty string for each directory.
+func readTree(t *testing.T, root string) map[string]string {
+	hashes := map[string]string{}
+	err := filepath.WalkDir(root, func(path string, entry fs.DirEntry, err error) error {
+		if hashes[path] = ""; err != nil || entry.IsDir() {
+			return err
+		}
+		content, err := os.ReadFile(path)
+		hashes[path] = fmt.Sprintf("%x", sha256.Sum256(content))
+		return err
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	return hashes
+}
+
+func getPreviousExecutable(t *testing.T) string {
+	executable := os.Getenv("PETREL_PREVIOUS_EXECUTABLE")
+	if executable == "" {
+		t.Skip("needs PETREL_PREVIOUS_EXECUTABLE")
+	}
+	return executable
 }
