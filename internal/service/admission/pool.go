@@ -6,6 +6,8 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"petrel.example/petrel/client/wire"
 	"petrel.example/petrel/internal/machine"
 	"petrel.example/petrel/internal/machine/intake"
@@ -214,11 +216,15 @@ func (s *Service) submitForwarded(ctx context.Context, request forwardedRequest)
 }
 
 func (s *Service) requestMissingBodies() {
+	warnings := rate.Sometimes{Interval: time.Minute}
 	for ticks := time.Tick(bodyRequestInterval); ; {
 		select {
 		case <-ticks:
 			if tips := s.config.Bodies.ListMissing(maxQueuedReplies); len(tips) > 0 && !s.config.GetHealth().IsRecovering {
 				s.config.Deliver(intake.BodiesMissing{Tips: tips})
+				warnings.Do(func() {
+					s.config.Logger.Warn("the workers have lost batches; asking the peers for them", "label", tips[0].Label)
+				})
 			}
 		case <-s.ctx.Done():
 			return
