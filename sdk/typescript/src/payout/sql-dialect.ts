@@ -53,5 +53,6 @@ export const POSTGRESQL: SqlDialect = {
     chargesShared: "LOCK TABLE petrel_charges IN ROW EXCLUSIVE MODE",
     charges: "LOCK TABLE petrel_charges IN EXCLUSIVE MODE",
   },
-  beginBulkUpdate: "SELECT set_config('enable_seqscan', 'off', true), set_config('jit', 'off', true)",
+  beginBulkUpdate: `SELECT set_config(name, 'off', true), set_config('max_parallel_workers_per_gather', '0', true)
+    FROM unnest(ARRAY['enable_seqscan', 'enable_sort', 'enable_hashjoin', 'enable_mergejoin', 'jit']) AS name`,
 };
