@@ -43,7 +43,8 @@ The noise hides the last change. `BenchmarkLookup`, which has no sockets, shows 
 ## What is missed
 
 - **30,000 a second at a p99 of 0.2 s during a round is not measured.** With three operators mixing on the same two threads, `petrel loadgen --lookup-rate 5000` saw 1 ms at the median,
-  12 ms at p90 and 0.99 s at p99. All 273,412 proofs were valid.
+  12 ms at p90 and 0.99 s at p99. All 273,412 proofs were valid. With the two threads to itself, one operator answered 3,000 a second across two rounds of 20,000 at a p99 of 7 ms, and 54 ms at worst.
+  Its peers were slower, so it often waited for them. Each is a single run.
 - **A round that is at most 5% slower is unlikely** if the coordinator shares its machine with a worker. 15,000 lookups a second take 1.6 of these threads, and about half of that is
   HTTP. With equal ranges, the round waits for that machine. The remedies are a smaller range for that worker, or lookups on every worker, which would need a copy of the IDs and the index.
 - Reads from a cold disk are not measured. The upper tiers stay cached, so a lookup should need two.
