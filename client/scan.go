@@ -39,5 +39,8 @@ func (c *Client) scanSignedLists(ctx context.Context, header protocol.Header, sc
 	for _, id := range inputIDs {
 		inputs = id.AppendTo(inputs)
 	}
-	return scan(ctx, transcript.Lists{Inputs: bytes.NewReader(inputs), Outputs: bytes.NewReader(bytes.Join(payloads, nil))})
+	return scan(
+		ctx,
+		transcript.Lists{Inputs: bytes.NewReader(inputs), Outputs: bytes.NewReader(bytes.Join(payloads, nil))},
+	)
 }

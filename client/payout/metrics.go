@@ -57,6 +57,7 @@ func (m *Metrics) Collect(metrics chan<- prometheus.Metric) {
 		metrics <- prometheus.MustNewConstMetric(roundsBehindDescription, prometheus.GaugeValue, float64(roundCount))
 	}
 	if m.settlementDelay != 0 {
-		metrics <- prometheus.MustNewConstMetric(settlementDelayDescription, prometheus.GaugeValue, m.settlementDelay.Seconds())
+		metrics <- prometheus.MustNewConstMetric(settlementDelayDescription, prometheus.GaugeValue,
+			m.settlementDelay.Seconds())
 	}
 }

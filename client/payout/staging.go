@@ -60,7 +60,11 @@ func (w *worker) canStage() bool {
 }
 
 // prepareRound verifies a round, and either stages it or returns its outputs.
-func (w *worker) prepareRound(ctx context.Context, source *client.Client, header protocol.Header) (round preparedRound, err error) {
+func (w *worker) prepareRound(
+	ctx context.Context,
+	source *client.Client,
+	header protocol.Header,
+) (round preparedRound, err error) {
 	if !w.canStage() {
 		round.outputs, err = source.GetVerifiedOutputs(ctx, header)
 		return round, err
@@ -72,7 +76,11 @@ func (w *worker) prepareRound(ctx context.Context, source *client.Client, header
 	return round, err
 }
 
-func (w *worker) stageLists(ctx context.Context, header protocol.Header, lists transcript.Lists) ([]protocol.SubmissionID, error) {
+func (w *worker) stageLists(
+	ctx context.Context,
+	header protocol.Header,
+	lists transcript.Lists,
+) ([]protocol.SubmissionID, error) {
 	unchargedIDs := make([][]protocol.SubmissionID, (header.InputCount+RangeSize-1)/RangeSize)
 	group, groupContext := errgroup.WithContext(ctx)
 	group.SetLimit(maxConcurrentRanges)
@@ -82,7 +90,10 @@ func (w *worker) stageLists(ctx context.Context, header protocol.Header, lists t
 				return err
 			}
 			staged := Range{Header: header, FirstIndex: index * RangeSize}
-			staged.InputIDs, staged.Payloads, err = lists.ReadRange(staged.FirstIndex, min(RangeSize, header.InputCount-staged.FirstIndex))
+			staged.InputIDs, staged.Payloads, err = lists.ReadRange(
+				staged.FirstIndex,
+				min(RangeSize, header.InputCount-staged.FirstIndex),
+			)
 			if err != nil {
 				return err
 			}

@@ -28,7 +28,12 @@ type chargeResult struct {
 }
 
 func (r chargeResult) String() string {
-	return fmt.Sprintf("%.0f charges a second; median %.1f ms, p99 %.1f ms", r.ChargesPerSecond, 1e3*r.MedianSeconds, 1e3*r.P99Seconds)
+	return fmt.Sprintf(
+		"%.0f charges a second; median %.1f ms, p99 %.1f ms",
+		r.ChargesPerSecond,
+		1e3*r.MedianSeconds,
+		1e3*r.P99Seconds,
+	)
 }
 
 // timeBackend signs submissions in place, and charges each to an account of its own, with a withdrawal key.
@@ -56,7 +61,11 @@ func (b *bench) timeBackend(ctx context.Context, petrel *client.Client, database
 	charger, networkID := store.NewCharger(debitAccounts), petrel.Network().ID
 	handleRequest := func(ctx context.Context, index int) error {
 		submission := submissions[index]
-		if err := petrel.Authorize(petrel.GetOpenRound(), []*protocol.Submission{submission}, b.cluster.IssuerKey); err != nil {
+		if err := petrel.Authorize(
+			petrel.GetOpenRound(),
+			[]*protocol.Submission{submission},
+			b.cluster.IssuerKey,
+		); err != nil {
 			return err
 		}
 		return charger.AddCharge(ctx, payout.Charge{NetworkID: networkID, SubmissionID: submission.ID(networkID),
@@ -67,7 +76,11 @@ func (b *bench) timeBackend(ctx context.Context, petrel *client.Client, database
 	callers, ctx := errgroup.WithContext(ctx)
 	for range *callerCount {
 		callers.Go(func() (err error) {
-			for index := requestCount.Add(1) - 1; index < int64(len(submissions)) && err == nil; index = requestCount.Add(1) - 1 {
+			for err == nil {
+				index := requestCount.Add(1) - 1
+				if index >= int64(len(submissions)) {
+					break
+				}
 				requestStart := time.Now()
 				if *requestRate > 0 {
 					requestStart = start.Add(time.Duration(index) * time.Second / time.Duration(*requestRate))

@@ -71,8 +71,12 @@ func openBench(ctx context.Context, directory string) (_ *bench, err error) {
 }
 
 func (b *bench) startNetwork(ctx context.Context, directory string) (err error) {
-	options := localcluster.Options{Directory: filepath.Join(directory, "network"), Executable: filepath.Join(directory, "petrel"),
-		OperatorCount: *operatorCount, Parameters: protocol.NewDefaultParameters()}
+	options := localcluster.Options{
+		Directory:     filepath.Join(directory, "network"),
+		Executable:    filepath.Join(directory, "petrel"),
+		OperatorCount: *operatorCount,
+		Parameters:    protocol.NewDefaultParameters(),
+	}
 	b.executablePath = options.Executable
 	build := exec.CommandContext(ctx, "go", "build", "-o", options.Executable, "petrel.example/petrel/cmd/petrel")
 	if output, err := build.CombinedOutput(); err != nil {
@@ -130,7 +134,8 @@ func (b *bench) measureRoundTrip(ctx context.Context) (seconds float64, err erro
 // createDatabase replaces the database name with a copy of template.
 func (b *bench) createDatabase(ctx context.Context, name, template string) error {
 	for _, statement := range []string{
-		"DROP DATABASE IF EXISTS " + name + " WITH (FORCE)", "CREATE DATABASE " + name + " TEMPLATE " + template, "CHECKPOINT",
+		"DROP DATABASE IF EXISTS " + name + " WITH (FORCE)",
+		"CREATE DATABASE " + name + " TEMPLATE " + template, "CHECKPOINT",
 	} {
 		if _, err := b.admin.ExecContext(ctx, statement); err != nil {
 			return err
@@ -173,8 +178,11 @@ func (b *bench) publishRound(ctx context.Context) (charges chargeResult, inputCo
 	if err != nil {
 		return charges, 0, err
 	} else if !b.isReused && round.InputCount != *rowCount {
-		return charges, 0, fmt.Errorf("round 1 has %d inputs, expected --rows %d; pass a longer --round-duration, and a new --directory",
-			round.InputCount, *rowCount)
+		return charges, 0, fmt.Errorf(
+			"round 1 has %d inputs, expected --rows %d; pass a longer --round-duration, and a new --directory",
+			round.InputCount,
+			*rowCount,
+		)
 	}
 	return charges, round.InputCount, nil
 }

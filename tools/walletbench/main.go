@@ -31,14 +31,26 @@ var (
 	rowCount      = pflag.Int("rows", 60_000, "the number of withdrawals")
 	databaseDelay = pflag.Duration("database-delay", 0, "the round trip to add between the wallet and PostgreSQL")
 	printsJSON    = pflag.Bool("json", false, "print the report as JSON")
-	workerNames   = pflag.StringSlice("worker", []string{"go"}, "the workers to time: go, callback (one statement for each output), "+
-		"typescript, or the path of a program that takes PETREL_NETWORK and DATABASE_URL")
-	backendName   = pflag.String("backend", "go", "the back end to time: go or typescript")
-	repeatCount   = pflag.Int("repeat", 1, "the number of times to run the verification and each worker")
-	callerCount   = pflag.Int("callers", 4000, "the most requests that the back end has open")
-	requestRate   = pflag.Int("rate", 0, "requests a second to the back end (default: each caller sends when it is answered)")
+	workerNames   = pflag.StringSlice(
+		"worker",
+		[]string{"go"},
+		"the workers to time: go, callback (one statement for each output), "+
+			"typescript, or the path of a program that takes PETREL_NETWORK and DATABASE_URL",
+	)
+	backendName = pflag.String("backend", "go", "the back end to time: go or typescript")
+	repeatCount = pflag.Int("repeat", 1, "the number of times to run the verification and each worker")
+	callerCount = pflag.Int("callers", 4000, "the most requests that the back end has open")
+	requestRate = pflag.Int(
+		"rate",
+		0,
+		"requests a second to the back end (default: each caller sends when it is answered)",
+	)
 	operatorCount = pflag.Int("operators", 9, "the number of operators")
-	roundDuration = pflag.Duration("round-duration", 0, "the time for charging and submitting (default: by rows and cores)")
+	roundDuration = pflag.Duration(
+		"round-duration",
+		0,
+		"the time for charging and submitting (default: by rows and cores)",
+	)
 	keptDirectory = pflag.String("directory", "", "keep the network and the database in this `directory`, "+
 		"which any user must be able to reach; a later run with it times the same round, and --rows new charges")
 	childRole = pflag.String("child", "", "the role of a child process")
@@ -69,7 +81,8 @@ func main() {
 		err = runChild(ctx, *childRole)
 	case *backendName != "go" && *backendName != typescriptName:
 		err = fmt.Errorf("--backend is %q, expected go or typescript", *backendName)
-	case pflag.NArg() > 0 || len(*workerNames) == 0 || min(*rowCount, *repeatCount, *callerCount) < 1 || *databaseDelay < 0:
+	case pflag.NArg() > 0 || len(*workerNames) == 0 || min(*rowCount, *repeatCount, *callerCount) < 1 ||
+		*databaseDelay < 0:
 		err = errors.New("expected no argument, a --worker, and positive values of --rows, --repeat and --callers")
 	default:
 		err = runBenchmark(ctx)
@@ -118,8 +131,17 @@ func printReport(r report) error {
 	if *printsJSON {
 		return json.NewEncoder(os.Stdout).Encode(r)
 	}
-	_, err := fmt.Printf("%d rows, %s kernel, database round trip %v\n%v\nverification alone %.2f s; settlement %.2f s (%.2f times); %d paid\n",
-		r.RowCount, r.Kernel, time.Duration(r.DatabaseRoundTripSeconds*1e6)*time.Microsecond, r.chargeResult,
-		r.VerifySeconds, r.SettleSeconds, r.SettleSeconds/r.VerifySeconds, r.PaidCount)
+	_, err := fmt.Printf(
+		"%d rows, %s kernel, database round trip %v\n%v\n"+
+			"verification alone %.2f s; settlement %.2f s (%.2f times); %d paid\n",
+		r.RowCount,
+		r.Kernel,
+		time.Duration(r.DatabaseRoundTripSeconds*1e6)*time.Microsecond,
+		r.chargeResult,
+		r.VerifySeconds,
+		r.SettleSeconds,
+		r.SettleSeconds/r.VerifySeconds,
+		r.PaidCount,
+	)
 	return err
 }

@@ -61,8 +61,12 @@ func (b *bench) newCommand(ctx context.Context, name string) *exec.Cmd {
 
 func (b *bench) newProgramCommand(ctx context.Context, database string, arguments ...string) *exec.Cmd {
 	command := exec.CommandContext(ctx, arguments[0], arguments[1:]...)
-	command.Env = append(os.Environ(), "PETREL_NETWORK="+b.cluster.GetNetworkPath(), "DATABASE_URL="+b.formatDelayedURL(database),
-		"PETREL_EXECUTABLE="+b.executablePath)
+	command.Env = append(
+		os.Environ(),
+		"PETREL_NETWORK="+b.cluster.GetNetworkPath(),
+		"DATABASE_URL="+b.formatDelayedURL(database),
+		"PETREL_EXECUTABLE="+b.executablePath,
+	)
 	command.Stdout, command.Stderr = os.Stderr, os.Stderr
 	command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	return command
@@ -118,7 +122,8 @@ func (r *runResult) watchProgress(ctx context.Context, db *sql.DB, start time.Ti
 		if err != nil {
 			return err
 		}
-		for seconds, isDone := range map[*float64]bool{&r.Seconds: true, &r.PaySeconds: !hasPayments, &r.OutcomeSeconds: !hasInputs} {
+		phases := map[*float64]bool{&r.Seconds: true, &r.PaySeconds: !hasPayments, &r.OutcomeSeconds: !hasInputs}
+		for seconds, isDone := range phases {
 			if isSettled && isDone && *seconds == 0 {
 				*seconds = time.Since(start).Seconds()
 			}
@@ -131,7 +136,8 @@ func (r *runResult) watchProgress(ctx context.Context, db *sql.DB, start time.Ti
 func (r *runResult) checkBooks(ctx context.Context, db *sql.DB, inputCount int) error {
 	var recipientCount, publishedCount int
 	err := db.QueryRowContext(ctx, `SELECT count(*), count(DISTINCT account),
-		(SELECT count(*) FROM petrel_charges WHERE status = 'published') FROM entries`).Scan(&r.PaidCount, &recipientCount, &publishedCount)
+		(SELECT count(*) FROM petrel_charges WHERE status = 'published') FROM entries`).
+		Scan(&r.PaidCount, &recipientCount, &publishedCount)
 	if err == nil && (r.PaidCount != inputCount || recipientCount != inputCount || publishedCount != inputCount) {
 		return fmt.Errorf("%d payments to %d recipients and %d published charges, expected %d of each",
 			r.PaidCount, recipientCount, publishedCount, inputCount)

@@ -23,7 +23,9 @@ const (
 //
 // It must act only through tx, and be safe for concurrent use. After an error, it is called again with each half
 // of the charges, so that the error reaches only the caller whose charge causes it.
-type DebitFunc func(ctx context.Context, tx *sql.Tx, charges []payout.Charge) (refusalsByAccount map[string]error, err error)
+type DebitFunc func(
+	ctx context.Context, tx *sql.Tx, charges []payout.Charge,
+) (refusalsByAccount map[string]error, err error)
 
 // Charger adds the charges of concurrent callers in shared transactions. It is safe for concurrent use,
 // and runs goroutines only while calls are open. A process needs only one.
@@ -74,7 +76,8 @@ func (c *Charger) AddCharge(ctx context.Context, charge payout.Charge) error {
 // startWorkerIfNeeded needs the mutex. Only one worker begins at a time,
 // or else the first calls of a burst would each occupy one, while the others wait.
 func (c *Charger) startWorkerIfNeeded() {
-	if !c.isBeginning && c.workerCount < c.store.dialect.chargeConcurrency && slices.ContainsFunc(c.queue, c.canJoinGroup) {
+	if !c.isBeginning && c.workerCount < c.store.dialect.chargeConcurrency &&
+		slices.ContainsFunc(c.queue, c.canJoinGroup) {
 		c.isBeginning = true
 		c.workerCount++
 		go func() { c.releaseGroup(c.commitGroup(sync.OnceValue(c.takeGroup))) }()

@@ -21,7 +21,8 @@ var (
 	ErrExpired = errors.New("the submission has expired")
 	// ErrOtherAccount means that another account was charged for the submission.
 	ErrOtherAccount = errors.New("the submission belongs to another account")
-	// ErrRepeatedWithdrawal means that another submission with the same account and withdrawal key is pending or published.
+	// ErrRepeatedWithdrawal means that another submission with the same account and withdrawal key is pending or
+	// published.
 	ErrRepeatedWithdrawal = errors.New("the withdrawal has another submission")
 )
 
@@ -89,7 +90,13 @@ func (s *Store) addCharges(ctx context.Context, tx *sql.Tx, charges []payout.Cha
 
 // debitCharges fails if debit refuses an account that charges lack. Ignoring
 // that refusal would release a signature without a debit.
-func debitCharges(ctx context.Context, tx *sql.Tx, charges []payout.Charge, debit DebitFunc, refusals refusalMap) error {
+func debitCharges(
+	ctx context.Context,
+	tx *sql.Tx,
+	charges []payout.Charge,
+	debit DebitFunc,
+	refusals refusalMap,
+) error {
 	result, err := debit(ctx, tx, slices.Clone(charges))
 	if err != nil {
 		return err
@@ -178,7 +185,12 @@ func (s *Store) readCharges(ctx context.Context, tx *sql.Tx, ids string) (map[st
 	return chargesByID, err
 }
 
-func (s *Store) checkRepeatedCharges(ctx context.Context, tx *sql.Tx, charges []payout.Charge, refusals refusalMap) error {
+func (s *Store) checkRepeatedCharges(
+	ctx context.Context,
+	tx *sql.Tx,
+	charges []payout.Charge,
+	refusals refusalMap,
+) error {
 	if len(charges) == 0 {
 		return nil
 	} else if err := executeUnlessEmpty(ctx, tx, cmp.Or(s.dialect.rewriteCharge, s.dialect.forceSync)); err != nil {

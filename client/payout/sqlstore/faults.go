@@ -17,10 +17,12 @@ import (
 // The SQLSTATEs of an expired lock_timeout and of a deadlock.
 const lockTimeoutState, deadlockState = "55P03", "40P01"
 
-// serverFaultPattern matches the SQLSTATE classes of lost connections, conflicts, exhausted resources, locks, cancellations, I/O errors and damaged data.
+// serverFaultPattern matches the SQLSTATE classes of lost connections, conflicts, exhausted resources, locks,
+// cancellations, I/O errors and damaged data.
 var serverFaultPattern = regexp.MustCompile(`^(08|40|53|55|57|58|XX)`)
 
-// sqliteFaultCodes are SQLITE_BUSY, LOCKED, NOMEM, READONLY, INTERRUPT, IOERR, CORRUPT, FULL and CANTOPEN. Some leave the transaction open.
+// sqliteFaultCodes are SQLITE_BUSY, LOCKED, NOMEM, READONLY, INTERRUPT, IOERR, CORRUPT, FULL and CANTOPEN. Some leave
+// the transaction open.
 var sqliteFaultCodes = []int{5, 6, 7, 8, 9, 10, 11, 13, 14}
 
 // codeError is the error type of modernc.org/sqlite. The low byte of its code is the primary result code.
@@ -30,7 +32,8 @@ type codeError interface {
 }
 
 func isServerFault(err error) bool {
-	if failure, hasCode := errors.AsType[codeError](err); hasCode && slices.Contains(sqliteFaultCodes, failure.Code()&0xff) {
+	coded, hasCode := errors.AsType[codeError](err)
+	if hasCode && slices.Contains(sqliteFaultCodes, coded.Code()&0xff) {
 		return true
 	}
 	failure, hasState := errors.AsType[stateError](err)
@@ -41,11 +44,12 @@ func isServerFault(err error) bool {
 func isInterruption(err error) bool {
 	if failure, isNetworkError := errors.AsType[net.Error](err); isNetworkError && failure.Timeout() {
 		return true
-	} else if failure, isURLError := errors.AsType[*url.Error](err); isURLError && failure.Op != "parse" { // A request got no response.
-		return true
+	} else if failure, isURLError := errors.AsType[*url.Error](err); isURLError && failure.Op != "parse" {
+		return true // A request got no response.
 	}
 	_, isConnectionError := errors.AsType[*net.OpError](err)
-	return isConnectionError || errors.Is(err, context.DeadlineExceeded) || errors.Is(err, context.Canceled) || errors.Is(err, driver.ErrBadConn)
+	return isConnectionError || errors.Is(err, context.DeadlineExceeded) || errors.Is(err, context.Canceled) ||
+		errors.Is(err, driver.ErrBadConn)
 }
 
 // stateError is the error type of the PostgreSQL drivers.

@@ -51,7 +51,8 @@ func (o *Outbox) GetBacklog(ctx context.Context) (backlog Backlog, err error) {
 	err = o.runLocked(ctx, "", func(tx *sql.Tx) error {
 		return tx.QueryRowContext(ctx, `SELECT CAST(coalesce(sum(payment_count), 0) AS BIGINT),
 			count(*) FILTER (WHERE attempt_count > 0), min(created_at) FILTER (WHERE attempt_count = 0)
-			FROM (SELECT output_count AS payment_count, 0 AS attempt_count, created_at FROM petrel_outbox_ranges WHERE is_committed = 1
+			FROM (SELECT output_count AS payment_count, 0 AS attempt_count, created_at
+			FROM petrel_outbox_ranges WHERE is_committed = 1
 			UNION ALL SELECT 1, attempt_count, created_at FROM petrel_outbox) AS payments`).
 			Scan(&backlog.PaymentCount, &backlog.RefusedCount, &oldest)
 	})
@@ -76,8 +77,10 @@ func (o *Outbox) Collect(metrics chan<- prometheus.Metric) {
 	ctx, cancel := context.WithTimeout(context.Background(), collectionTimeout)
 	defer cancel()
 	if backlog, err := o.GetBacklog(ctx); err == nil {
-		metrics <- prometheus.MustNewConstMetric(paymentCountDescription, prometheus.GaugeValue, float64(backlog.PaymentCount))
-		metrics <- prometheus.MustNewConstMetric(refusedCountDescription, prometheus.GaugeValue, float64(backlog.RefusedCount))
+		metrics <- prometheus.MustNewConstMetric(paymentCountDescription, prometheus.GaugeValue,
+			float64(backlog.PaymentCount))
+		metrics <- prometheus.MustNewConstMetric(refusedCountDescription, prometheus.GaugeValue,
+			float64(backlog.RefusedCount))
 		metrics <- prometheus.MustNewConstMetric(oldestAgeDescription, prometheus.GaugeValue, backlog.OldestAge.Seconds())
 	}
 }

@@ -54,7 +54,10 @@ type rangeID struct {
 	firstIndex int
 }
 
-func (s unguardedStore) StageRange(ctx context.Context, staged payout.Range) (unchargedIDs []protocol.SubmissionID, err error) {
+func (s unguardedStore) StageRange(
+	ctx context.Context,
+	staged payout.Range,
+) (unchargedIDs []protocol.SubmissionID, err error) {
 	ids := encodeIDs(staged.InputIDs)
 	err = s.runBulkUpdate(ctx, func(tx *sql.Tx) error {
 		_, err := tx.ExecContext(ctx, "INSERT INTO petrel_staged_inputs VALUES ($1, $2, $3, 0, $4) ON CONFLICT DO NOTHING",
@@ -66,7 +69,9 @@ func (s unguardedStore) StageRange(ctx context.Context, staged payout.Range) (un
 		}
 		var chargedCount int
 		query := "SELECT count(*) FROM petrel_charges WHERE submission_id " + s.dialect.isListed + " AND " + isUndecided
-		if err := tx.QueryRowContext(ctx, query, ids).Scan(&chargedCount); err != nil || chargedCount == len(staged.InputIDs) {
+		if err := tx.QueryRowContext(ctx, query, ids).
+			Scan(&chargedCount); err != nil ||
+			chargedCount == len(staged.InputIDs) {
 			return err
 		}
 		charges, err := s.readCharges(ctx, tx, ids)
@@ -78,30 +83,45 @@ func (s unguardedStore) StageRange(ctx context.Context, staged payout.Range) (un
 	return unchargedIDs, err
 }
 
-// insertOutputRange leaves the range uncommitted. An existing row has the same payloads, because its key names the header.
+// insertOutputRange leaves the range uncommitted. An existing row has the same payloads, because its key names the
+// header.
 func insertOutputRange(ctx context.Context, tx *sql.Tx, staged payout.Range) error {
 	header := staged.Header
-	_, err := tx.ExecContext(ctx, "INSERT INTO petrel_outbox_ranges VALUES ($1, $2, $3, 0, $4, $5, $6, $7) ON CONFLICT DO NOTHING",
-		header.Round, header.Hash().String(), staged.FirstIndex, header.NetworkID.String(),
-		len(staged.Payloads)/protocol.PayloadSize, time.Now().UnixMilli(), staged.Payloads)
+	_, err := tx.ExecContext(
+		ctx,
+		"INSERT INTO petrel_outbox_ranges VALUES ($1, $2, $3, 0, $4, $5, $6, $7) ON CONFLICT DO NOTHING",
+		header.Round,
+		header.Hash().String(),
+		staged.FirstIndex,
+		header.NetworkID.String(),
+		len(staged.Payloads)/protocol.PayloadSize,
+		time.Now().UnixMilli(),
+		staged.Payloads,
+	)
 	return err
 }
 
 func (s unguardedStore) CommitBounded(ctx context.Context, maxChargeCount int, settle payout.SettleFunc) error {
-	return s.commitSettlement(ctx, func(ctx context.Context, tx *sql.Tx, stored payout.Checkpoint) ([]payout.Charge, error) {
-		if err := executeUnlessEmpty(ctx, tx, s.dialect.beginBulkUpdate); err != nil || maxChargeCount == 0 || stored.Header == nil {
-			return nil, err
-		}
-		networkID := stored.NetworkID.String()
-		decided, err := queryRows(ctx, tx, scanCharge, selectPendingCharges+
-			" AND network_id = $1 AND CAST(substr(submission_id, 1, length(submission_id) - 65) AS BIGINT) < $2 LIMIT $3",
-			networkID, stored.Header.Round, maxChargeCount)
-		if err != nil || len(decided) == maxChargeCount {
-			return decided, err
-		}
-		foreign, err := queryRows(ctx, tx, scanCharge, selectPendingCharges+" AND network_id <> $1 LIMIT 1", networkID)
-		return append(decided, foreign...), err
-	}, settle)
+	return s.commitSettlement(
+		ctx,
+		func(ctx context.Context, tx *sql.Tx, stored payout.Checkpoint) ([]payout.Charge, error) {
+			err := executeUnlessEmpty(ctx, tx, s.dialect.beginBulkUpdate)
+			if err != nil || maxChargeCount == 0 || stored.Header == nil {
+				return nil, err
+			}
+			networkID := stored.NetworkID.String()
+			decided, err := queryRows(ctx, tx, scanCharge, selectPendingCharges+
+				" AND network_id = $1"+
+				" AND CAST(substr(submission_id, 1, length(submission_id) - 65) AS BIGINT) < $2 LIMIT $3",
+				networkID, stored.Header.Round, maxChargeCount)
+			if err != nil || len(decided) == maxChargeCount {
+				return decided, err
+			}
+			foreign, err := queryRows(ctx, tx, scanCharge, selectPendingCharges+" AND network_id <> $1 LIMIT 1", networkID)
+			return append(decided, foreign...), err
+		},
+		settle,
+	)
 }
 
 // queuePayments adds the outputs and refunds of settlement to the outbox.
@@ -119,7 +139,13 @@ func (s *Store) queuePayments(ctx context.Context, tx *sql.Tx, settlement *payou
 		if err := commitRanges(ctx, tx, "petrel_staged_inputs", header.Header, stagedCount); err != nil {
 			return err
 		}
-		if err := commitRanges(ctx, tx, "petrel_outbox_ranges", header.Header, stagedCount+len(settlement.Outputs)); err != nil {
+		if err := commitRanges(
+			ctx,
+			tx,
+			"petrel_outbox_ranges",
+			header.Header,
+			stagedCount+len(settlement.Outputs),
+		); err != nil {
 			return err
 		}
 	}
@@ -138,15 +164,26 @@ func packOutputs(header protocol.Header, outputs []client.Output) payout.Range {
 // Nothing else sets is_committed, so a range that a slower worker stages again after its payment is never paid.
 func commitRanges(ctx context.Context, tx *sql.Tx, table string, header protocol.Header, rowCount int) error {
 	if expectedCount := (rowCount + payout.RangeSize - 1) / payout.RangeSize; expectedCount > 0 {
-		result, err := tx.ExecContext(ctx, "UPDATE "+table+" SET is_committed = 1 WHERE round = $1 AND header_hash = $2 AND is_committed = 0",
-			header.Round, header.Hash().String())
+		result, err := tx.ExecContext(
+			ctx,
+			"UPDATE "+table+" SET is_committed = 1 WHERE round = $1 AND header_hash = $2 AND is_committed = 0",
+			header.Round,
+			header.Hash().String(),
+		)
 		if err != nil {
 			return err
 		}
 		if count, err := result.RowsAffected(); err != nil {
 			return err
 		} else if count != int64(expectedCount) {
-			return fmt.Errorf("%w: %s has %d ranges of round %d, expected %d", payout.ErrRangesLost, table, count, header.Round, expectedCount)
+			return fmt.Errorf(
+				"%w: %s has %d ranges of round %d, expected %d",
+				payout.ErrRangesLost,
+				table,
+				count,
+				header.Round,
+				expectedCount,
+			)
 		}
 	}
 	_, err := tx.ExecContext(ctx, "DELETE FROM "+table+" WHERE is_committed = 0")

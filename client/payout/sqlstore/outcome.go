@@ -13,11 +13,16 @@ import (
 
 // ErrBeforeStart means that the store cannot know the outcome of a submission: it has no
 // charge, and a round up to payout.Options.After can have published it.
-var ErrBeforeStart = errors.New("the submission is older than the store's first round, so only the earlier program knows its outcome")
+var ErrBeforeStart = errors.New(
+	"the submission is older than the store's first round, so only the earlier program knows its outcome",
+)
 
-// ErrUnrecordedRound means that the store does not know the outcome of a submission yet: it has no charge, and a round that
-// release 0.3.0 consumed can have published it. Each settlement of a later round in that network records some of those rounds.
-var ErrUnrecordedRound = errors.New("the store has not yet recorded the inputs of the submission's rounds, which an earlier release has paid")
+// ErrUnrecordedRound means that the store does not know the outcome of a submission yet: it has no charge, and a round
+// that release 0.3.0 consumed can have published it. Each settlement of a later round in that network records some of
+// those rounds.
+var ErrUnrecordedRound = errors.New(
+	"the store has not yet recorded the inputs of the submission's rounds, which an earlier release has paid",
+)
 
 // Outcome is the state of a submission by the rounds that the store has consumed.
 type Outcome struct {
@@ -31,7 +36,11 @@ type Outcome struct {
 // GetOutcome returns the state of a submission. A device may encrypt its payload
 // again once the status is wire.StatusExpired.
 // It fails with ErrBeforeStart, ErrUnrecordedRound or ErrPurged if the store cannot know.
-func (s *Store) GetOutcome(ctx context.Context, networkID protocol.Hash, id protocol.SubmissionID) (outcome Outcome, err error) {
+func (s *Store) GetOutcome(
+	ctx context.Context,
+	networkID protocol.Hash,
+	id protocol.SubmissionID,
+) (outcome Outcome, err error) {
 	err = s.runLocked(ctx, "", func(tx *sql.Tx) error {
 		outcome, err = s.GetOutcomeTx(ctx, tx, networkID, id)
 		return err
@@ -40,7 +49,12 @@ func (s *Store) GetOutcome(ctx context.Context, networkID protocol.Hash, id prot
 }
 
 // GetOutcomeTx is GetOutcome inside a transaction of RunTransaction.
-func (s *Store) GetOutcomeTx(ctx context.Context, tx *sql.Tx, networkID protocol.Hash, id protocol.SubmissionID) (outcome Outcome, err error) {
+func (s *Store) GetOutcomeTx(
+	ctx context.Context,
+	tx *sql.Tx,
+	networkID protocol.Hash,
+	id protocol.SubmissionID,
+) (outcome Outcome, err error) {
 	// In the other order, a charge that is added and published between the two reads would appear expired.
 	checkpoint, err := readCheckpoint(ctx, tx)
 	if err != nil {
@@ -55,7 +69,8 @@ func (s *Store) GetOutcomeTx(ctx context.Context, tx *sql.Tx, networkID protocol
 	}
 	// A device that hears of an expiry asks for a new charge, so its account must have the refund by then.
 	var isRefundQueued bool
-	err = tx.QueryRowContext(ctx, "SELECT EXISTS (SELECT 1 FROM petrel_outbox WHERE id = $1)", id.String()).Scan(&isRefundQueued)
+	err = tx.QueryRowContext(ctx, "SELECT EXISTS (SELECT 1 FROM petrel_outbox WHERE id = $1)", id.String()).
+		Scan(&isRefundQueued)
 	if err != nil || isRefundQueued {
 		return Outcome{Status: wire.StatusPending}, err
 	}
@@ -63,7 +78,8 @@ func (s *Store) GetOutcomeTx(ctx context.Context, tx *sql.Tx, networkID protocol
 }
 
 func readOutcome(ctx context.Context, tx *sql.Tx, id protocol.SubmissionID) (outcome Outcome, err error) {
-	err = tx.QueryRowContext(ctx, "SELECT status, round FROM petrel_charges WHERE submission_id = $1", id.String()).Scan(&outcome.Status, &outcome.Round)
+	err = tx.QueryRowContext(ctx, "SELECT status, round FROM petrel_charges WHERE submission_id = $1", id.String()).
+		Scan(&outcome.Status, &outcome.Round)
 	if errors.Is(err, sql.ErrNoRows) {
 		return Outcome{Status: wire.StatusUnknown}, nil
 	}
@@ -94,7 +110,8 @@ func (s *Store) confirmUnchargedExpiry(ctx context.Context, tx *sql.Tx, checkpoi
 	return Outcome{Status: wire.StatusExpired}, nil
 }
 
-// isLabelClosed reports whether label takes no new charge. That of the round payout.Options.After is not decided, but that round can have published it.
+// isLabelClosed reports whether label takes no new charge. That of the round payout.Options.After is not decided, but
+// that round can have published it.
 func isLabelClosed(checkpoint payout.Checkpoint, networkID protocol.Hash, label uint64) bool {
 	return checkpoint.IsDecided(networkID, label) || checkpoint.IsBeforeStart(networkID, label)
 }

@@ -47,12 +47,26 @@ type singlePayment struct {
 }
 
 // takeSingles deletes the rows that match condition. A row with the round 0 is a refund.
-func takeSingles(ctx context.Context, tx *sql.Tx, condition string, argument any) (singles []singlePayment, payments Payments, err error) {
+func takeSingles(
+	ctx context.Context,
+	tx *sql.Tx,
+	condition string,
+	argument any,
+) (singles []singlePayment, payments Payments, err error) {
 	singles, err = queryRows(ctx, tx, func(rows *sql.Rows) (single singlePayment, err error) {
 		var networkID, headerHash, payload []byte
 		var output client.Output
 		var refund payout.Charge
-		err = rows.Scan(&single.id, &single.attemptCount, &networkID, &refund.Account, &output.Round, &headerHash, &output.Index, &payload)
+		err = rows.Scan(
+			&single.id,
+			&single.attemptCount,
+			&networkID,
+			&refund.Account,
+			&output.Round,
+			&headerHash,
+			&output.Index,
+			&payload,
+		)
 		if err != nil {
 			return single, err
 		} else if output.Round == 0 {

@@ -152,8 +152,11 @@ func (p payer) payRange(ctx context.Context) (isTaken bool, err error) {
 
 // paySingles pays the rows of petrel_outbox that are due at its start, first those with the fewest attempts.
 func (p payer) paySingles(ctx context.Context) error {
-	condition := fmt.Sprintf("id IN (SELECT id FROM petrel_outbox WHERE due_at <= $1 ORDER BY attempt_count, due_at LIMIT %d %s)",
-		payout.RangeSize, p.dialect.skipLockedRows)
+	condition := fmt.Sprintf(
+		"id IN (SELECT id FROM petrel_outbox WHERE due_at <= $1 ORDER BY attempt_count, due_at LIMIT %d %s)",
+		payout.RangeSize,
+		p.dialect.skipLockedRows,
+	)
 	for now := time.Now().UnixMilli(); ; {
 		if isTaken, err := p.paySelectedSingles(ctx, condition, now); err != nil || !isTaken {
 			return err

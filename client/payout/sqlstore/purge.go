@@ -105,7 +105,8 @@ func noteDecidedLabels(ctx context.Context, tx *sql.Tx, now time.Time) error {
 // purgeNetwork purges the labels up to last. It repeats purgedLabel, whose purge can have been interrupted.
 func (s *Store) purgeNetwork(ctx context.Context, last networkLabel, purgedLabel uint64) (deletedCount int, err error) {
 	for next := (networkLabel{last.networkID, max(purgedLabel, 1)}); next.label <= last.label; next.label++ {
-		for previousID, count := fmt.Sprint(next.label, "-"), payout.RangeSize; count == payout.RangeSize; deletedCount += count {
+		previousID := fmt.Sprint(next.label, "-")
+		for count := payout.RangeSize; count == payout.RangeSize; deletedCount += count {
 			err := s.runBulkUpdate(ctx, func(tx *sql.Tx) (err error) {
 				previousID, count, err = s.purgeBatch(ctx, tx, next, previousID)
 				return err
@@ -116,16 +117,27 @@ func (s *Store) purgeNetwork(ctx context.Context, last networkLabel, purgedLabel
 		}
 	}
 	return deletedCount, s.runBulkUpdate(ctx, func(tx *sql.Tx) error {
-		_, err := tx.ExecContext(ctx, "DELETE FROM petrel_decided_labels WHERE network_id = $1 AND label <= $2", last.networkID, last.label)
+		_, err := tx.ExecContext(
+			ctx,
+			"DELETE FROM petrel_decided_labels WHERE network_id = $1 AND label <= $2",
+			last.networkID,
+			last.label,
+		)
 		return err
 	})
 }
 
 // purgeBatch deletes up to payout.RangeSize settled charges of one label that follow previousID.
-func (s *Store) purgeBatch(ctx context.Context, tx *sql.Tx, target networkLabel, previousID string) (lastID string, count int, err error) {
+func (s *Store) purgeBatch(
+	ctx context.Context,
+	tx *sql.Tx,
+	target networkLabel,
+	previousID string,
+) (lastID string, count int, err error) {
 	// This row's lock also excludes other purges of the network.
 	_, err = tx.ExecContext(ctx, `INSERT INTO petrel_purged_labels VALUES ($1, $2) ON CONFLICT (network_id)
-		DO UPDATE SET label = excluded.label WHERE petrel_purged_labels.label < excluded.label`, target.networkID, target.label)
+		DO UPDATE SET label = excluded.label WHERE petrel_purged_labels.label < excluded.label`,
+		target.networkID, target.label)
 	if err != nil {
 		return "", 0, err
 	}
@@ -145,9 +157,14 @@ func (s *Store) purgeBatch(ctx context.Context, tx *sql.Tx, target networkLabel,
 	return charges[len(charges)-1].id, len(charges), err
 }
 
-// detachWithdrawalKeys deletes the keys of the expired charges, and moves those of the published ones to purgedSubmissionID.
+// detachWithdrawalKeys deletes the keys of the expired charges, and moves those of the published ones to
+// purgedSubmissionID.
 func (s *Store) detachWithdrawalKeys(ctx context.Context, tx *sql.Tx, charges []storedCharge) error {
-	_, err := tx.ExecContext(ctx, "INSERT INTO petrel_charges VALUES ($1, '', '', 'published', 0) ON CONFLICT DO NOTHING", purgedSubmissionID)
+	_, err := tx.ExecContext(
+		ctx,
+		"INSERT INTO petrel_charges VALUES ($1, '', '', 'published', 0) ON CONFLICT DO NOTHING",
+		purgedSubmissionID,
+	)
 	if err != nil {
 		return err
 	}
@@ -156,12 +173,21 @@ func (s *Store) detachWithdrawalKeys(ctx context.Context, tx *sql.Tx, charges []
 		chargesByStatus[charge.status] = append(chargesByStatus[charge.status], charge)
 	}
 	encodeHolders := func(holders []storedCharge) string {
-		return encodeList(holders, func(holder storedCharge) []string { return []string{encodeText(holder.account), holder.id} })
+		return encodeList(
+			holders,
+			func(holder storedCharge) []string { return []string{encodeText(holder.account), holder.id} },
+		)
 	}
 	// This reads the keys of each account once. IS TRUE makes the second list a hashed filter instead of a join.
 	isHeld := "account IN (SELECT " + s.dialect.formatTextColumn(0) + " FROM " + s.dialect.listedRows +
 		") AND (submission_id IN (SELECT value->>1 FROM " + s.dialect.listedRows + ")) IS TRUE"
-	err = executeInBatches(ctx, tx, "DELETE FROM petrel_withdrawals WHERE "+isHeld, chargesByStatus[wire.StatusExpired], encodeHolders)
+	err = executeInBatches(
+		ctx,
+		tx,
+		"DELETE FROM petrel_withdrawals WHERE "+isHeld,
+		chargesByStatus[wire.StatusExpired],
+		encodeHolders,
+	)
 	if err != nil {
 		return err
 	}

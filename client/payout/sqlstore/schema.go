@@ -28,8 +28,12 @@ var schema = []relation{
 		PRIMARY KEY (account, withdrawal_key))`, ""},
 	{"TABLE", "petrel_refused_outputs", `(network_id TEXT NOT NULL, round BIGINT NOT NULL, output_index BIGINT NOT NULL,
 		payload TEXT NOT NULL, error TEXT NOT NULL, PRIMARY KEY (network_id, round, output_index))`, ""},
-	{"TABLE", "petrel_staged_inputs", "(" + rangeColumns + ", submission_ids TEXT NOT NULL, PRIMARY KEY (" + rangeKey + "))",
-		"submission_ids"},
+	{
+		"TABLE",
+		"petrel_staged_inputs",
+		"(" + rangeColumns + ", submission_ids TEXT NOT NULL, PRIMARY KEY (" + rangeKey + "))",
+		"submission_ids",
+	},
 	{"TABLE", "petrel_outbox_ranges", "(" + rangeColumns + `, network_id TEXT NOT NULL, output_count BIGINT NOT NULL,
 		created_at BIGINT NOT NULL, payloads BYTEA NOT NULL, PRIMARY KEY (` + rangeKey + "))", "payloads"},
 	{"TABLE", "petrel_outbox", `(id TEXT PRIMARY KEY, network_id TEXT NOT NULL, account TEXT NOT NULL,
@@ -53,7 +57,11 @@ func (s *Store) createSchema(ctx context.Context) error {
 		return err
 	})
 	for index := 0; index < len(missing) && err == nil; index++ {
-		err = s.runLocked(ctx, s.dialect.lockSchema, func(tx *sql.Tx) error { return s.createRelation(ctx, tx, missing[index]) })
+		err = s.runLocked(
+			ctx,
+			s.dialect.lockSchema,
+			func(tx *sql.Tx) error { return s.createRelation(ctx, tx, missing[index]) },
+		)
 	}
 	return err
 }
@@ -64,7 +72,9 @@ func (s *Store) checkTextEncoding(ctx context.Context, tx *sql.Tx) error {
 	texts, err := queryRows(ctx, tx, scanText, "SELECT "+s.dialect.formatTextColumn(0)+" FROM "+s.dialect.listedRows,
 		`[["`+encodeText(expected)+`"]]`)
 	if err == nil && texts[0] != expected {
-		return errors.New("the database does not store text as UTF-8; convert a SQLite file with `sqlite3 OLD .dump | sqlite3 NEW`")
+		return errors.New(
+			"the database does not store text as UTF-8; convert a SQLite file with `sqlite3 OLD .dump | sqlite3 NEW`",
+		)
 	}
 	return err
 }
@@ -74,8 +84,17 @@ func (s *Store) selectMissingRelations(ctx context.Context, tx *sql.Tx, candidat
 	if err := executeUnlessEmpty(ctx, tx, s.dialect.selectSchema); err != nil || s.dialect.findRelations == "" {
 		return candidates, err
 	}
-	names, err := queryRows(ctx, tx, scanText, s.dialect.findRelations, encodeList(candidates, func(r relation) string { return r.name }))
-	return slices.DeleteFunc(slices.Clone(candidates), func(r relation) bool { return slices.Contains(names, r.name) }), err
+	names, err := queryRows(
+		ctx,
+		tx,
+		scanText,
+		s.dialect.findRelations,
+		encodeList(candidates, func(r relation) string { return r.name }),
+	)
+	return slices.DeleteFunc(
+		slices.Clone(candidates),
+		func(r relation) bool { return slices.Contains(names, r.name) },
+	), err
 }
 
 // createRelation creates a missing relation beside the existing ones. IF NOT EXISTS is not enough in

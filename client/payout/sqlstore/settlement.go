@@ -109,19 +109,29 @@ func executeInBatches[T any](ctx context.Context, tx *sql.Tx, statement string, 
 	return nil
 }
 
-// formatOutcomeUpdate returns the statement that gives the pending charges of the list $1 the status $2 and the round $3.
+// formatOutcomeUpdate returns the statement that gives the pending charges of the list $1 the status $2 and the round
+// $3.
 func (s *Store) formatOutcomeUpdate() string {
-	return "UPDATE petrel_charges SET status = $2, round = $3 WHERE submission_id " + s.dialect.isListed + " AND " + isUndecided
+	return "UPDATE petrel_charges SET status = $2, round = $3 WHERE submission_id " + s.dialect.isListed +
+		" AND " + isUndecided
 }
 
 func (s *Store) writeOutcomes(ctx context.Context, tx *sql.Tx, charges []payout.Charge, outcome Outcome) error {
-	return executeInBatches(ctx, tx, s.formatOutcomeUpdate(), charges, encodeChargeIDs, string(outcome.Status), outcome.Round)
+	return executeInBatches(
+		ctx,
+		tx,
+		s.formatOutcomeUpdate(),
+		charges,
+		encodeChargeIDs,
+		string(outcome.Status),
+		outcome.Round,
+	)
 }
 
 // writePublications gives a submission without a charge a row with an empty account.
 func (s *Store) writePublications(ctx context.Context, tx *sql.Tx, publications []payout.Publication) error {
-	statement := "INSERT INTO petrel_charges SELECT value->>0, value->>1, '', 'published', CAST(value->>2 AS BIGINT) FROM " +
-		s.dialect.listedRows + ` WHERE true ON CONFLICT (submission_id)
+	statement := "INSERT INTO petrel_charges SELECT value->>0, value->>1, '', 'published', CAST(value->>2 AS BIGINT)" +
+		" FROM " + s.dialect.listedRows + ` WHERE true ON CONFLICT (submission_id)
 		DO UPDATE SET status = excluded.status, round = excluded.round WHERE petrel_charges.status = 'pending'`
 	return executeInBatches(ctx, tx, statement, publications, func(batch []payout.Publication) string {
 		return encodeList(batch, func(p payout.Publication) []string {
@@ -131,7 +141,12 @@ func (s *Store) writePublications(ctx context.Context, tx *sql.Tx, publications 
 }
 
 // writeSkippedInputs leaves a charge that was added meanwhile pending, so that a later settlement refunds it.
-func (s *Store) writeSkippedInputs(ctx context.Context, tx *sql.Tx, networkID protocol.Hash, ids []protocol.SubmissionID) error {
+func (s *Store) writeSkippedInputs(
+	ctx context.Context,
+	tx *sql.Tx,
+	networkID protocol.Hash,
+	ids []protocol.SubmissionID,
+) error {
 	statement := "INSERT INTO petrel_charges SELECT value->>0, value->>1, '', 'expired', 0 FROM " + s.dialect.listedRows +
 		" WHERE true ON CONFLICT DO NOTHING"
 	return executeInBatches(ctx, tx, statement, ids, func(batch []protocol.SubmissionID) string {

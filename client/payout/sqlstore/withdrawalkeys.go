@@ -14,7 +14,12 @@ import (
 
 // claimWithdrawalKeys assigns the key of each charge to its submission, and refuses
 // the charge if an unexpired submission has the key. That refusal replaces any other.
-func (s *Store) claimWithdrawalKeys(ctx context.Context, tx *sql.Tx, charges []payout.Charge, refusals refusalMap) error {
+func (s *Store) claimWithdrawalKeys(
+	ctx context.Context,
+	tx *sql.Tx,
+	charges []payout.Charge,
+	refusals refusalMap,
+) error {
 	charges = selectKeyedCharges(charges)
 	if len(charges) == 0 {
 		return nil

@@ -78,7 +78,10 @@ func (s *Server) startProcess(ctx context.Context) (err error) {
 	for _, setting := range s.settings {
 		arguments = append(arguments, "-c", setting)
 	}
-	s.process, err = localcluster.StartProcess(s.newCommand("postgres", arguments...), filepath.Join(s.directory, "postgres.log"))
+	s.process, err = localcluster.StartProcess(
+		s.newCommand("postgres", arguments...),
+		filepath.Join(s.directory, "postgres.log"),
+	)
 	if err != nil {
 		return err
 	}
@@ -104,7 +107,12 @@ func (s *Server) runProgram(name string, arguments ...string) error {
 func (s *Server) newCommand(name string, arguments ...string) *exec.Cmd {
 	command := exec.Command(filepath.Join(s.programDirectory, name), arguments...)
 	if os.Geteuid() == 0 {
-		flags := []string{fmt.Sprint("--reuid=", unprivilegedID), fmt.Sprint("--regid=", unprivilegedID), "--clear-groups", "--pdeathsig=QUIT"}
+		flags := []string{
+			fmt.Sprint("--reuid=", unprivilegedID),
+			fmt.Sprint("--regid=", unprivilegedID),
+			"--clear-groups",
+			"--pdeathsig=QUIT",
+		}
 		command = exec.Command("setpriv", append(flags, command.Args...)...)
 	}
 	command.Dir = s.directory
