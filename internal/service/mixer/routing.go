@@ -47,8 +47,9 @@ func (r *round) getSplitters(ctx context.Context, files []*poolFile) ([]outputso
 	if isChosen {
 		return splitters, nil
 	}
+	countPerFile := parallel.CountBlocks(outputsort.CountSamples(scope.getPartition()), len(files))
 	samples, err := pool.RunTasks(ctx, len(files), func(ctx context.Context, i int) ([]protocol.Payload, error) {
-		samples, err := sampleTask.run(ctx, scope, 0, sampleRequest{files[i].fileVersion, outputsort.SamplesPerRange / len(files)})
+		samples, err := sampleTask.run(ctx, scope, 0, sampleRequest{files[i].fileVersion, countPerFile})
 		return slices.Concat(samples...), err
 	})
 	if err != nil {

@@ -24,7 +24,7 @@ type sortedRange struct {
 
 // sortOnRanges gives each range the payloads of its rows, in runCount runs. The first payloads are the sample.
 func sortOnRanges(payloads []protocol.Payload, ranges partition.Partition, runCount int) []*sortedRange {
-	splitters := ChooseSplitters(ranges, payloads[:min(len(payloads), SamplesPerRange*ranges.CountRanges())])
+	splitters := ChooseSplitters(ranges, payloads[:min(len(payloads), CountSamples(ranges)*ranges.CountRanges())])
 	runsByRange := make([][]*Run, ranges.CountRanges())
 	for i := range runCount {
 		cryptotest.Must(pooltest.RunParts(context.Background(), ranges, func(ctx context.Context, part partition.Part) (bool, error) {

@@ -13,8 +13,11 @@ import (
 	"petrel.example/petrel/protocol"
 )
 
-// SamplesPerRange puts the size of a range's share within about 3% of its aim.
-const SamplesPerRange = 1024
+// CountSamples returns the size of each range's sample. 1,024 put a range's share within about 3% of its aim.
+// A smaller round takes fewer, because correcting its error then moves fewer bytes than the sample would.
+func CountSamples(ranges partition.Partition) int {
+	return min(1024, ranges.RowCount/ranges.CountRanges()/128)
+}
 
 // Splitter is the least payload of a range. Users can make all payloads equal, so random numbers break ties.
 type Splitter struct {
