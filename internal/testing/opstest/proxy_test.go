@@ -33,10 +33,14 @@ func (s *shell) startNginx(httpDirectives string) {
 	}
 }
 
-// startAPIProxy runs deploy/nginx-api.conf with the files of writeCertificate.
-func (s *shell) startAPIProxy(listenAddress, apiAddress, httpDirectives string, oldAndNewTexts ...string) {
+// installAPIProxy installs deploy/nginx-api.conf for the files of writeCertificate.
+func (s *shell) installAPIProxy(listenAddress, apiAddress string, oldAndNewTexts ...string) {
 	s.installFile("deploy/nginx-api.conf", append(oldAndNewTexts, "listen 443", "listen "+listenAddress, "listen [::]:443 ssl;", "", "127.0.0.1:8080", apiAddress,
 		"/etc/ssl/petrel/fullchain.pem", "certificate.pem", "/etc/ssl/petrel/privkey.pem", "key.pem")...)
+}
+
+func (s *shell) startAPIProxy(listenAddress, apiAddress, httpDirectives string, oldAndNewTexts ...string) {
+	s.installAPIProxy(listenAddress, apiAddress, oldAndNewTexts...)
 	s.startNginx(httpDirectives + " include nginx-api.conf;")
 }
 
