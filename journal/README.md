@@ -47,6 +47,7 @@ Each file in [bugs/](bugs) records one bug: its finder, symptom, cause, fix, cos
 | [bulk-transfer](bulk-transfer.md) | Moving files that are still being written |
 | [pool-endpoints](pool-endpoints.md) | Files of which a worker owns some extents, and transfers between pools |
 | [pool-archive](pool-archive.md) | Keeping transcripts on the workers that mixed them |
+| [pool-downloads](pool-downloads.md) | Serving transcripts and outputs from the workers' APIs |
 | [transport](transport.md) | Connections between operators |
 | [storage](storage.md) | Keeping confirmed writes, and detecting their loss |
 | [publication](publication.md) | Signing headers and storing transcripts |

@@ -45,7 +45,7 @@ over which the coordinator reads its parts and copies them to the worker with th
 
 ## Limits
 
-- Every download passes through the coordinator: 1 LAN byte for each byte served. Restorations and handovers pass through it too, with one write of 8 MiB in flight.
+- A download from the coordinator's API, or by a peer, passes through the coordinator. [Workers serve their own clients](pool-downloads.md). Restorations and handovers pass through it too, with one write of 8 MiB in flight.
 - A restoration fetches the whole file, although only one part is lost.
 - Rounds below 20,480 rows have one range, so their parts all go to the first worker.
 - Parts are not moved to a worker that joins later.

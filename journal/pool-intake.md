@@ -96,7 +96,7 @@ That build also has every other change since the release, and the noise exceeds 
 ## Not done
 
 - Nothing here has run on separate machines, so the link times above are calculated, and 100,000 submissions a second are not measured.
-- Replies to fetches, and batches that no worker has cached, pass through the coordinator. So do all downloads from a worker's API.
+- Replies to fetches, and batches that no worker has cached, pass through the coordinator.
 - A flood of copies at the workers loads the coordinator as it would a single process.
 - The link scheduler does not see the backlog of batches that go to workers. Only the lane's wait for acks then makes an entry refuse.
 - If a worker fails between a header's sync and its broadcast, peers fetch that batch, which stalls the lane for up to a second. The second holder does not send it.

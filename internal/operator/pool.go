@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"net"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -76,6 +77,7 @@ func (n *node) attachCoordinator(layout *pool.Layout) (detach func(), err error)
 	n.inputSets.SetLayout(layout)
 	n.mixer.SetLayout(layout)
 	n.storage.SetLayout(layout)
+	parts.Catalog{Archive: n.archive, GetTranscriptArchive: n.getTranscriptArchive, IsMixing: n.isMixing}.Register(layout)
 	n.fileServer.SetAnnouncement(layout.Announcement)
 	n.reporter.workers.setLayout(layout)
 	n.layouts.isAttached.Store(true)
@@ -83,6 +85,12 @@ func (n *node) attachCoordinator(layout *pool.Layout) (detach func(), err error)
 		n.layouts.endTime.Store(new(n.operator.options.GetTime()))
 		n.layouts.isAttached.Store(false)
 	}, nil
+}
+
+// isMixing reports whether a round is between its cutoff and its publication.
+func (n *node) isMixing() bool {
+	latestRound := n.archive.GetLatestRound()
+	return slices.ContainsFunc(n.loop.GetStatus().Rounds, func(r replica.RoundStatus) bool { return r.Round > latestRound })
 }
 
 // layoutHistory is what an operator's readiness needs to know of its layouts.

@@ -19,6 +19,7 @@ import (
 	"petrel.example/petrel/internal/peer/transport"
 	"petrel.example/petrel/internal/pool"
 	"petrel.example/petrel/internal/service/admission"
+	"petrel.example/petrel/internal/service/archive/parts"
 	"petrel.example/petrel/internal/service/batchstore"
 	"petrel.example/petrel/internal/service/inputrows"
 	"petrel.example/petrel/protocol"
@@ -38,6 +39,7 @@ type intake struct {
 	sender  *batchlink.Sender
 	server  *api.Server // Nil without api_listen.
 	current atomic.Pointer[admission.Worker]
+	downloads
 }
 
 func startIntake(
@@ -75,6 +77,7 @@ func (i *intake) attachLayout(layout *pool.Layout, distributor *inputrows.Distri
 	config := i.config
 	config.Distributor = distributor
 	started := admission.StartWorker(layout, config)
+	i.reader.Store(parts.NewReader(layout))
 	i.current.Store(started)
 	return func() {
 		i.current.CompareAndSwap(started, nil)

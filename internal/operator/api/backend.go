@@ -31,6 +31,18 @@ type UncheckedFile interface {
 	io.Closer
 }
 
+// RoundFiles is what downloads of a round's large files need, on an operator and on a worker.
+type RoundFiles interface {
+	// WaitForRound returns nil once round is published, or the error of ctx. Any other
+	// error means that the operator has stopped publishing.
+	WaitForRound(ctx context.Context, round uint64) error
+	// OpenOutputs opens a published round's sorted payloads, protocol.PayloadSize bytes each.
+	OpenOutputs(round uint64) (File, error)
+	// OpenTranscriptFile opens one file of a published round's transcript. name
+	// has only lower-case letters, digits, '.', '_' and '-', and no leading dot.
+	OpenTranscriptFile(round uint64, name string) (File, error)
+}
+
 // Backend is the operator behind the API. All methods are called concurrently,
 // and the server never modifies their results.
 //
@@ -51,9 +63,6 @@ type Backend interface {
 
 	// GetLatestRound returns the last published round, or 0.
 	GetLatestRound() uint64
-	// WaitForRound returns nil once round is published, or the error of ctx. Any other
-	// error means that the operator has stopped publishing.
-	WaitForRound(ctx context.Context, round uint64) error
 	// GetRound returns a published round. The server fills in Cutoff and Skipped.
 	GetRound(round uint64) (*wire.Round, error)
 	// GetTrace returns the trace of a published round, or nil if there is none.
@@ -66,11 +75,7 @@ type Backend interface {
 	StoreInputIndex(round uint64, nodes []byte) error
 	// OpenInputIndex opens what StoreInputIndex has kept.
 	OpenInputIndex(round uint64) (UncheckedFile, error)
-	// OpenOutputs opens a published round's sorted payloads, protocol.PayloadSize bytes each.
-	OpenOutputs(round uint64) (File, error)
-	// OpenTranscriptFile opens one file of a published round's transcript. name
-	// has only lower-case letters, digits, '.', '_' and '-', and no leading dot.
-	OpenTranscriptFile(round uint64, name string) (File, error)
+	RoundFiles
 
 	// GetAmendments returns the adopted amendments in order, at least up to the latest round.
 	GetAmendments() []protocol.AdoptedAmendment

@@ -34,7 +34,7 @@ func (s *Server) serveOutputs(writer http.ResponseWriter, request *http.Request)
 	if err != nil {
 		return err
 	}
-	outputs := download{pool: s.resultDownloads, contentType: binaryContentType, openFile: func() (File, error) { return s.backend.OpenOutputs(number) }}
+	outputs := download{pool: s.resultDownloads, contentType: binaryContentType, openFile: func() (File, error) { return s.files.OpenOutputs(number) }}
 	switch request.URL.Query().Get("encoding") {
 	case "binary":
 	case "hex", "":
@@ -68,7 +68,7 @@ func (s *Server) serveTranscriptFile(writer http.ResponseWriter, request *http.R
 		contentType = jsonContentType
 	}
 	return s.serveDownload(writer, request, download{pool: s.auditDownloads, contentType: contentType,
-		openFile: func() (File, error) { return s.backend.OpenTranscriptFile(number, name) }})
+		openFile: func() (File, error) { return s.files.OpenTranscriptFile(number, name) }})
 }
 
 func (s *Server) serveEvidenceFile(writer http.ResponseWriter, request *http.Request) error {
@@ -103,7 +103,7 @@ func (s *Server) serveDownload(writer http.ResponseWriter, request *http.Request
 		writer.Header().Set("Cache-Control", cacheForever)
 	}
 	writer.Header().Set("ETag", `"`+file.GetHash().String()+`"`)
-	throttled := &throttledWriter{ResponseWriter: writer, ctx: request.Context(), pool: download.pool, backend: s.backend,
+	throttled := &throttledWriter{ResponseWriter: writer, ctx: request.Context(), pool: download.pool, isMixing: s.isMixing,
 		flow: link.Flow{Scheduler: s.config.Scheduler, Peer: link.Public, Class: link.Spare}}
 	http.ServeContent(throttled, request, "", time.Time{}, content)
 	closeFile()

@@ -79,7 +79,7 @@ func (s *Server) waitForRound(request *http.Request, number uint64) error {
 		ctx, cancel := context.WithTimeout(request.Context(), min(wait, wire.MaxWait))
 		defer cancel()
 		defer context.AfterFunc(s.shutdownContext, cancel)()
-		err = s.backend.WaitForRound(ctx, number)
+		err = s.files.WaitForRound(ctx, number)
 		hasBackendFailed := err != nil && ctx.Err() == nil
 		// One publication ends thousands of long polls.
 		if yieldErr := s.runQueue.YieldProcessor(request.Context(), GetClientKey(ctx)); err == nil || yieldErr != nil {
@@ -88,7 +88,8 @@ func (s *Server) waitForRound(request *http.Request, number uint64) error {
 			return err
 		}
 	}
-	if number <= s.backend.GetLatestRound() {
+	// On a worker, the opening of the file finds out whether the round is published.
+	if s.backend == nil || number <= s.backend.GetLatestRound() {
 		return nil
 	}
 	if err := s.checkCaughtUp(); err != nil {

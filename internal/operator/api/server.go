@@ -66,6 +66,8 @@ type Server struct {
 	config      Config
 	backend     Backend // Nil on a worker.
 	submit      func(ctx context.Context, submissions [][]byte) []wire.SubmitResult
+	files       RoundFiles
+	isMixing    func() bool
 	networkFile []byte
 	explorer    map[string]http.HandlerFunc
 	mux         *http.ServeMux
@@ -89,6 +91,7 @@ type Server struct {
 func New(config Config) *Server {
 	s := newServer(config)
 	s.backend, s.submit = config.Backend, config.Backend.Submit
+	s.files, s.isMixing = config.Backend, func() bool { return hasUnpublishedRound(config.Backend.GetStatus()) }
 	s.networkFile, s.explorer = config.Network.Encode(), explorer.NewHandlers()
 	s.inputIndexes = newIndexCache(config.Backend, indexCacheCapacity)
 	s.handovers = &handoverStore{directory: config.PredecessorDirectory, network: config.Network, handovers: LoadHandovers(config.PredecessorDirectory, config.Network)}
@@ -153,6 +156,12 @@ type route struct {
 	handle       func(http.ResponseWriter, *http.Request) error
 }
 
+// The downloads that workers serve too.
+const (
+	outputsPath        = "/v1/rounds/{round}/outputs"
+	transcriptFilePath = "/v1/rounds/{round}/transcript/{file}"
+)
+
 func (s *Server) listRoutes() []route {
 	return []route{
 		{http.MethodPost, "/v1/submissions", s.serveSubmission},
@@ -162,8 +171,8 @@ func (s *Server) listRoutes() []route {
 		{http.MethodGet, "/v1/rounds/{round}", s.serveRound},
 		{http.MethodGet, "/v1/rounds/{round}/trace", s.serveTrace},
 		{http.MethodGet, "/v1/rounds/{round}/inputs", s.serveInputIDs},
-		{http.MethodGet, "/v1/rounds/{round}/outputs", s.serveOutputs},
-		{http.MethodGet, "/v1/rounds/{round}/transcript/{file}", s.serveTranscriptFile},
+		{http.MethodGet, outputsPath, s.serveOutputs},
+		{http.MethodGet, transcriptFilePath, s.serveTranscriptFile},
 		{http.MethodGet, "/v1/network", s.serveNetwork},
 		{http.MethodGet, "/v1/successor", s.serveSuccessor},
 		{http.MethodGet, "/v1/predecessors/{network_id}", s.servePredecessor},

@@ -32,12 +32,16 @@ func newDownloadPool(bytesPerSecond float64) *downloadPool {
 	return &downloadPool{slots: newFairBudget(maxDownloadsPerPool), clients: newClientLocks(), limiter: rate.NewLimiter(rate.Limit(bytesPerSecond), burstSize)}
 }
 
+func hasUnpublishedRound(status wire.Status) bool {
+	return slices.ContainsFunc(status.Rounds, func(r wire.RoundProgress) bool { return r.Round > status.LatestRound })
+}
+
 // throttledWriter writes at its client's share of the pool's rate, and fails if the client stops reading.
 type throttledWriter struct {
 	http.ResponseWriter
 	ctx         context.Context
 	pool        *downloadPool
-	backend     Backend
+	isMixing    func() bool
 	flow        link.Flow
 	chargedSize int
 }
@@ -50,7 +54,7 @@ func (w *throttledWriter) chargeBytes(ctx context.Context, size int) error {
 	}
 	defer release()
 	tokenCount := size
-	if status := w.backend.GetStatus(); slices.ContainsFunc(status.Rounds, func(r wire.RoundProgress) bool { return r.Round > status.LatestRound }) {
+	if w.isMixing() {
 		tokenCount *= mixingRateDivisor
 	}
 	if err := w.pool.limiter.WaitN(ctx, tokenCount); err != nil {

@@ -36,7 +36,7 @@ type WorkerConfig struct {
 	PeerListen     string             `toml:"peer_listen" comment:"HOST:PORT on which to accept them. An empty HOST means every interface."`
 	LANListen      string             `toml:"lan_listen" comment:"HOST:PORT on which to accept the pool's other workers. An empty HOST means\nthe interface that reaches the coordinator. '' also selects a free port."`
 	APIListen      string             `toml:"api_listen" comment:"HOST:PORT on which to serve the public API to a load balancer, over plain HTTP, or ''."`
-	CoordinatorAPI string             `toml:"coordinator_api" comment:"The URL of the coordinator's api_listen, which answers all requests but submissions."`
+	CoordinatorAPI string             `toml:"coordinator_api" comment:"The URL of the coordinator's api_listen, which answers all requests but submissions and large downloads."`
 	TrustedProxies []AddressRange     `toml:"trusted_proxies" comment:"Load balancers whose X-Forwarded-For names the client, such as ['10.0.0.0/24']."`
 	AdminListen    string             `toml:"admin_listen" comment:"HOST:PORT for process metrics and pprof, or ''. It has no authentication: keep it private."`
 	LogLevel       slog.Level         `toml:"log_level" comment:"DEBUG, INFO, WARN or ERROR."`

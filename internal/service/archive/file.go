@@ -15,12 +15,34 @@ import (
 // against the file's content hash. ReadAt is safe for concurrent use.
 type File struct {
 	*io.SectionReader
-	io.Closer
-	hash protocol.Hash
+	Source Source
 }
 
+// Source is what a File reads, and what it checks that against.
+type Source struct {
+	Stored      StoredFile
+	Entry       protocol.ManifestEntry
+	ChunkHashes []byte
+}
+
+// Close implements io.Closer.
+func (f *File) Close() error { return f.Source.Stored.Close() }
+
 // GetHash returns the file's content hash.
-func (f *File) GetHash() protocol.Hash { return f.hash }
+func (f *File) GetHash() protocol.Hash { return f.Source.Entry.Hash }
+
+// Checker opens files in a process without an Archive. The zero value is ready, and safe for concurrent use.
+type Checker struct{ chunkHashes chunkHashCache }
+
+// Open returns a File that takes over stored. It calls reportDamage whenever stored does not match entry.
+func (c *Checker) Open(stored StoredFile, entry protocol.ManifestEntry, reportDamage func()) (*File, error) {
+	return c.chunkHashes.checkReads(stored, entry, func(err error) error {
+		if isDamage(err) {
+			reportDamage()
+		}
+		return err
+	})
+}
 
 // checkReads returns a File that takes over stored, which must match entry. handleDamage turns
 // the cause of each failure into the error for the caller.
@@ -35,7 +57,7 @@ func (c *chunkHashCache) checkReads(
 	reader := &checkedReader{
 		file: stored, entry: entry, chunkHashes: chunkHashes, handleDamage: handleDamage, chunkIndex: -1,
 	}
-	return &File{io.NewSectionReader(reader, 0, entry.Size), stored, entry.Hash}, nil
+	return &File{io.NewSectionReader(reader, 0, entry.Size), Source{stored, entry, chunkHashes}}, nil
 }
 
 // checkedReader reads whole chunks and compares each with its hash.

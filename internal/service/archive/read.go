@@ -49,6 +49,9 @@ func (a *Archive) requestRepair(round uint64) error {
 	return fmt.Errorf("round %d: %w", round, ErrUnavailable)
 }
 
+// ReportDamage queues round for repair after a Checker has found damage in one of its files.
+func (a *Archive) ReportDamage(round uint64) { a.requestRepair(round) }
+
 // handleReadError requests a repair of round if err shows that it is no valid copy, and returns the error for its reader.
 func (a *Archive) handleReadError(round uint64, err error) error {
 	if isDamage(err) || errors.Is(err, errUnusable) {

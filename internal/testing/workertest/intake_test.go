@@ -84,8 +84,8 @@ func (c *intakeCluster) destroyWorkers(workers ...localcluster.ProcessID) {
 	}
 }
 
-func (c *intakeCluster) countLANBytes(operator int) float64 {
-	metrics := fetchMetrics(c.Cluster, operator)
+func countLANBytes(c *clustertest.Cluster, operator int) float64 {
+	metrics := fetchMetrics(c, operator)
 	return listSamples(metrics, "petrel_lan_sent_bytes_total")[0] + listSamples(metrics, "petrel_lan_received_bytes_total")[0]
 }
 
@@ -93,10 +93,10 @@ func TestCoordinatorMovesUnder100BytesARow(t *testing.T) {
 	const requestCount, requestSize = 60, 400
 	c := startIntakeCluster(t, 2)
 	c.submitRequests(6, 1) // The workers connect to their peers' with their first batch.
-	before := c.countLANBytes(1)
+	before := countLANBytes(c.Cluster, 1)
 	c.submitRequests(requestCount, requestSize)
 	c.requirePublication(1)
-	rowSize := (c.countLANBytes(1) - before) / (requestCount * requestSize)
+	rowSize := (countLANBytes(c.Cluster, 1) - before) / (requestCount * requestSize)
 	if t.Logf("the coordinator sent and received %.1f LAN bytes a row", rowSize); rowSize >= 100 {
 		t.Error("expected under 100")
 	}

@@ -19,6 +19,13 @@ import (
 // startRound returns a running cluster whose round 1 has receipts for all of payloads. Like the
 // demo, it starts again with longer rounds if the machine has become slower since it was measured.
 func startRound(t *testing.T, payloads []protocol.Payload, workerCounts ...int) *clustertest.Cluster {
+	return startEditedRound(t, payloads, func(*clustertest.Cluster) {}, workerCounts...)
+}
+
+// startEditedRound is startRound, and calls edit before any process starts.
+func startEditedRound(
+	t *testing.T, payloads []protocol.Payload, edit func(*clustertest.Cluster), workerCounts ...int,
+) *clustertest.Cluster {
 	clustertest.GetExecutable(t)
 	parameters := protocol.NewDefaultParameters()
 	duration, err := demo.ChooseRoundDuration(len(payloads), len(workerCounts))
@@ -27,6 +34,7 @@ func startRound(t *testing.T, payloads []protocol.Payload, workerCounts ...int) 
 	}
 	for parameters.RoundDuration = duration; ; parameters.RoundDuration *= 3 {
 		c := clustertest.NewCluster(t, len(workerCounts), parameters, workerCounts...)
+		edit(c)
 		startProcesses(c)
 		submissions, err := c.Client.Encrypt(1, payloads, c.IssuerKey)
 		c.RequireSuccess(err)

@@ -17,10 +17,16 @@ type joinedFile struct {
 }
 
 type locatedPart struct {
+	part    part
 	key     partKey
 	holder  pool.Member
 	extents extent.Set
 	packing extent.Packing
+}
+
+func locatePart(round uint64, p part, holder pool.Member) locatedPart {
+	extents := p.getExtents()
+	return locatedPart{p, partKey{round, p.Name}, holder, extents, extent.NewPacking(extents)}
 }
 
 func (s *Storage) openParts(round uint64, d descriptor, l listing) (archive.StoredFile, error) {
@@ -30,8 +36,7 @@ func (s *Storage) openParts(round uint64, d descriptor, l listing) (archive.Stor
 		if err != nil {
 			return nil, err
 		}
-		extents := p.getExtents()
-		file.parts = append(file.parts, locatedPart{partKey{round, p.Name}, holder, extents, extent.NewPacking(extents)})
+		file.parts = append(file.parts, locatePart(round, p, holder))
 	}
 	return file, nil
 }

@@ -32,7 +32,7 @@ const (
 	spaceMethod  pool.Method[pool.Empty, uint64]              = "parts.space"
 )
 
-// Register makes s answer the coordinator's calls in mux.
+// Register makes s answer the calls of the coordinator and of other workers in mux.
 func (s Store) Register(mux *pool.Mux) {
 	listMethod.Handle(mux, s.listParts)
 	roundsMethod.Handle(mux, s.listRounds)

@@ -51,8 +51,8 @@ func (s *Storage) Add(round uint64, entry protocol.ManifestEntry, content io.Rea
 		}
 		extents := extent.NewSet(start, end)
 		p := newPart(entry, extents)
-		key := partKey{round, p.Name}
-		err := uploadPart(context.Background(), h.members[index], key, end-start, func(position, size int64) ([]byte, error) {
+		located := locatePart(round, p, h.members[index])
+		err := uploadPart(context.Background(), located.holder, located.key, end-start, func(position, size int64) ([]byte, error) {
 			_, err := io.ReadFull(io.NewSectionReader(content, start+position, size), buffer[:size])
 			return buffer[:size], err
 		})
@@ -60,7 +60,7 @@ func (s *Storage) Add(round uint64, entry protocol.ManifestEntry, content io.Rea
 			return err
 		}
 		d.Parts, start = append(d.Parts, p), end
-		file.parts = append(file.parts, locatedPart{key, h.members[index], extents, extent.NewPacking(extents)})
+		file.parts = append(file.parts, located)
 	}
 	file.size = entry.Size
 	if size, hashes, err := file.HashChunks(); err != nil {

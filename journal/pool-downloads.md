@@ -1,0 +1,45 @@
+# Downloads from a worker's API
+
+## Problem
+
+A worker passed every request but submissions to its coordinator, which read the parts back from the workers. On 36 machines, one download of 6,000,000 outputs
+put 1.5 GB through the coordinator. Each auditor would add the whole transcript, in and out, on a link that the next round needs.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Redirect to the worker that has the bytes | Clients of 0.4.0 refuse redirects, and a file is striped over all workers. |
+| Give each worker the records and descriptors | Retention, repair and handover would need a second implementation, or a replicated one. |
+| The worker asks the coordinator where a file is, and reads the parts itself (built) | The archive decides as before, and only the bytes take another path. |
+
+The handlers, the limits and the checked reader are those of the operator. The coordinator opens the file as for its own client, and returns its manifest entry, its extents
+and the index of each holder. The chunk hashes come from the coordinator's cache, once for each worker, which checks them against the entry. Letting each worker hash
+the parts would have needed no call, but reads every file once for each worker. A worker that finds damage reports the round, which starts the usual repair.
+
+**Errors do not cross the LAN.** If anything fails before the first byte, the worker forwards the request, and the coordinator gives its usual answer. That one rule covers
+unpublished and pruned rounds, files on the coordinator, leaving workers and gaps between layouts. A long poll must not be forwarded, though, since its response is the file.
+So the worker waits through a call, and forwards only the rest of the wait.
+
+## Bytes at the coordinator
+
+`TestWorkersServeTranscriptsAndOutputs` downloads a first round of 20,487 rows from a pool of two. The coordinator's LAN metrics omit `coordinator_api`, so
+the test counts that connection with a relay.
+
+| Bytes a row, sent and received | The pool's calls | `coordinator_api` |
+|---|---|---|
+| One location for each request | 14.9 | 81.4 |
+| A location is reused for 1 s | 6.7 | 81.4 |
+
+I first blamed the 14.9 on the workers' traces, which arrive after a publication. Waiting for them changed nothing. Clients request a file in ranges of 2 to 8 chunks, and
+each request listed the parts of every worker.
+
+## Limits
+
+- **A later round misses the goal of 100 bytes a row.** The 81.4 are `inputs.bin` and `batches.bin`. After a round of equal size, `previous-inputs.bin` adds 40, by calculation.
+  Copying the three to the workers would cost those 120 bytes in every round, with or without an auditor. Computing IDs from `submissions.bin` would read 13 times their size.
+  A cache at the load balancer avoids the repeats.
+- Each worker has the download limits of a whole operator, and a client has a share at each.
+- For 1 s after a file is pruned or replaced, a worker can start a response that it then cuts short.
+- The end of a layout cuts running downloads short, as it does on the coordinator. Clients request the missing ranges again.
+- Peers that restore a transcript still read it through the coordinator.
