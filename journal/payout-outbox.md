@@ -143,6 +143,7 @@ Each time counts from the start of the worker's process, and the programs ran in
 | Largest memory of the worker: outbox; 0.4.0 | 315; 330 MiB | 491; 1,831 MiB |
 
 So batching the wallet's statements gains the most, 100 s of 106. Staging gains the rest: a third of the time to the commit, and three quarters of the memory. At 60,000 rows, other runs under changing load gave ratios from 0.75 to 1.5.
+Five last runs of the finished code gave 1.97, 1.08, 1.07, 0.92 and 1.27. The first came just after the round was published, and its cause was not found.
 The verifier is the limit. While it runs, it has 3 of the 4 cores, the operators 0.8 and PostgreSQL 0.3. Recording the outcomes then costs PostgreSQL about 16 µs a row.
 
 | Charges a second, with proof, signature, withdrawal key and debit | Runs |
