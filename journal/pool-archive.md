@@ -43,6 +43,13 @@ so a coordinator that has lost its record deletes nothing. An unfinished upload 
 If removal relied on restoration, operators that all shrink their pools on one day would all lose the same rows. So a removed worker leaves the layout but keeps its session,
 over which the coordinator reads its parts and copies them to the worker with the most free space. It deletes nothing on its own disk.
 
+## The version of the data directory
+
+Release 0.4.0 cannot find the files behind a descriptor, or the bodies of batches on workers, so the directory has version 5. Raising only the constant
+would have had two faults. Every earlier version got a new commit tag without a comparison, so a directory of version 4 with another database would have counted as current. And a directory
+with a recorded loss kept its version until its recovery ended, although it uses its workers meanwhile. The step now replaces only the identity file, before anything else is written.
+A directory without a readable identity has no version until it has recovered.
+
 ## Limits
 
 - A download from the coordinator's API, or by a peer, passes through the coordinator. [Workers serve their own clients](pool-downloads.md). Restorations and handovers pass through it too, with one write of 8 MiB in flight.

@@ -34,6 +34,17 @@ the test counts that connection with a relay.
 I first blamed the 14.9 on the workers' traces, which arrive after a publication. Waiting for them changed nothing. Clients request a file in ranges of 2 to 8 chunks, and
 each request listed the parts of every worker.
 
+## Time
+
+These are four alternating requests each for `submissions.bin` of 25,000 rows, over loopback on three busy cores. The download limit of 50 MB/s decides the first row. No large round was timed.
+
+| Milliseconds | Release 0.4.0 | A pool's coordinator | Its worker |
+|---|---|---|---|
+| All 13.2 MB | 258, 247, 246, 245 | 255, 248, 247, 249 | 250, 248, 247, 247 |
+| 100 bytes | 2.1, 1.8, 1.7, 4.3 | 4.2, 4.1, 3.6, 3.7 | 4.3, 2.3, 5.6, 1.9 |
+
+`petrel verify` of release 0.4.0 accepted that round from the worker's URL.
+
 ## Limits
 
 - **A later round misses the goal of 100 bytes a row.** The 81.4 are `inputs.bin` and `batches.bin`. After a round of equal size, `previous-inputs.bin` adds 40, by calculation.

@@ -94,9 +94,29 @@ Four operators with 3, 2, 2 and 0 workers then ran eight rounds of 32,000 rows. 
 cutoff to 6 s after. All 256,000 receipts were honoured, and the transcripts that each pool served verified. Seven rounds lacked that worker's operator, and none lacked
 another. They took 7.0 to 16.0 s.
 
+## The verifiers of 0.4.0
+
+`TestEveryVerifierAcceptsARoundOfMixedPools` ran once on commit 07e42d0 with both verifiers of commit 0de9c9d, the TypeScript one built outside the repository. The round had
+41,001 rows and four shufflers: pools of 1, 2 and 4 workers, and a single process. Both accepted the transcript of the pool of four. The TypeScript verifier took 300 s and the Go verifier
+4.6 s, on three cores of a machine with a load average above 300.
+
+## One machine against a pool
+
+`TestCapacityFollowsTheMemoryOfAllMachines` reads the capacity of real processes. One with 400 MiB is admitted 43,690 rows, and so are two workers with 200 MiB each. A coordinator with 75 MiB
+lowers that to 32,768. With large limits the single process is ahead by calculation, because it sets aside 400 MiB only once.
+
+For the limit on time, three idle operators ran on three cores, with one process of two cores each or two workers of one core. The variants alternated, at load averages of 85 to 290:
+
+| Variant | Capacity, in thousands of rows |
+|---|---|
+| One process | 627, 602, 417, 652, 828, 892 |
+| Two workers | 718, 621, 1,002, 881, 881, 781 |
+
+The pool was ahead in five of the six pairs, and by 30% in the median. Both use the same self-test, which other programs disturbed, so this does not show equality. It needs a run on idle machines.
+
 ## Not built
 
 - A removed worker's endpoint certificate stays valid, as does its knowledge of the key share. Only a new network or a new key ends either.
 - Two builds without a recorded commit count as one release.
 - Forming a layout does not test a worker's disk. One that cannot write its work files fails its operator's jobs.
-- Weights follow cores, not measured speed, and the pool's largest round ignores the coordinator's own memory.
+- Weights follow cores, not measured speed.
