@@ -119,6 +119,8 @@ Each file in [bugs/](bugs) records one bug: its finder, symptom, cause, fix, cos
 | [savings-review](reviews/savings-review.md) | Do the optimizations of release 0.3.0 weaken the gate? |
 | [pools](reviews/pools.md) | Can four operators get a share from a pool, learn its permutation, or stall it? |
 | [replaced-tests-0.5](reviews/replaced-tests-0.5.md) | Is every test that changed after release 0.4.0 as strict? |
+| [schedule](reviews/schedule.md) | Does the schedule's page predict its behaviour, and is it as strict as in release 0.4.0? |
+| [payout-outbox](reviews/payout-outbox.md) | Can the outbox pay twice, lose a payment, or both pay and refund? |
 | [stall-review](reviews/stall-review.md) | Can a round stall, exceed its bound or exclude an honest operator? |
 | [on-time-review](reviews/on-time-review.md) | Can a submission with a receipt before the cutoff miss its round? |
 | [assumptions-review](reviews/assumptions-review.md) | Do the state machines' assumptions hold? |

@@ -40,7 +40,7 @@ Three versions were wrong:
 Without the sixth epoch, four wrongly judged peers and one that keeps withdrawing could block a round for ever. So an outlier's total decays by 7/8, which readmits it after seven epochs.
 Backoff still has a counter of its own, because it outlives the round. The stored record of 0.4.0 is converted when it is read.
 
-The scenario for early restarts first used a plan with a restart every 1.8 s. It took 14 s, and then missed the deadline after an unrelated change. With other seeds, 0.4.0 misses it in 1 of 8 runs, and this schedule in 2.
+The scenario for early restarts first used a plan with a restart every 1.8 s. It took 14 s, and then missed the deadline after an unrelated change. With other seeds, 0.4.0 misses it in 1 of 8 runs, and this schedule in 2. [A review](reviews/schedule.md) with 24 seeds found 2 and 13.
 That is [the open bug](bugs/restarts-in-turn-block-round.md) of restarts in turn. The stored scenario has a restart every 3 s: 118 s without the storing, and 23 s with it.
 
 ## Directed searches before removing a mechanism
@@ -50,7 +50,7 @@ That is [the open bug](bugs/restarts-in-turn-block-round.md) of restarts in turn
 | Waiting in odd epochs | 60 plans of short pauses or cuts in turn, up to 400,000 rows | One plan took 35 s, and over 180 s | Kept, with that plan as a scenario |
 | Alternating, in place of waiting in every later epoch | 300 moving faults | 15 and 21 missed deadlines | Kept |
 | Exempt sharers | 80 plans with unequal processors | 10 were slower, and none faster | Kept |
-| No charge during an earlier decryption | 100 plans that fail after a proof on slow processors, 126 framing plans, and 28 searches of 12 steps | No time differed by over 1%, and nobody was framed | Removed |
+| No charge during an earlier decryption | 100 plans that fail after a proof on slow processors, 126 framing plans, and 28 searches of 12 steps | No time differed by over 1%, and nobody was framed | Removed, and [restored](reviews/schedule.md) for the margin of honest budgets |
 
 ## The partial cut
 
@@ -60,6 +60,8 @@ We first let the new chain's verification wait for the earlier chain. That left 
 
 Tolerating two operators that still hear the peer removed all 7, and the two plans that had been expected failures. Four liars now need two stalled honest links, in place of four, to get the short timeout.
 One stalled link still gets the long one. The bad moment for a cut has moved, and not vanished: some plans went from 3.5 to 4.4 s, and a new search found [one of 5.09 s](bugs/loosened-tests.md).
+
+[A review](reviews/schedule.md) restored the rule of 0.4.0, and made partial cuts fast by avoiding an idle source instead. The figures of this entry are from before that.
 
 ## Against 0.4.0
 

@@ -8,9 +8,7 @@ simulation plans that the suite no longer ran. A passing suite therefore showed 
 The removed plans run again. Two plans of `one-failure` missed its limit, by 0.18 and 0.52 s, and ran as an expected failure. One search also found a `one-failure` plan of 5.21 s, which we did not keep.
 The eight plans add about nine core-seconds.
 Two earlier attempts to speed up the partial cut were reverted: one lost evidence against an invalid chain (1ab648d), and one slowed four failures in turn to 11.6 s (d6883f2).
-Both plans now meet the limit and are back in `plans.jsonl`, because [a partial cut is detected sooner](../schedule-principles.md#the-partial-cut).
-A new search of 28 × 14 steps found one plan of 5.09 s, which is not stored, since any change of the random sequence moves it across the limit:
-`{"Family":"one-failure","Seed":53,"RoundCount":1,"Faults":[{"Kind":"cut","Actors":"3","Peers":"1245679","Subjects":["inbound"],"Round":1,"Phase":"input_opened","Start":0.87}]}`.
+Both plans now meet the limit and are back in `plans.jsonl`, because [downloads leave an idle source sooner](../reviews/schedule.md). So does a later plan that took 5.09 s.
 
 Times are simulated. "Read" means that the test's source was read, and its old form was not run.
 

@@ -18,5 +18,7 @@ The three plans of 500 rows among the five take 30 to 45 s. The default search i
 A chain needs five processes that last from their shuffles to their proofs, about 1.3 s in the model, and a restart loses the permutation.
 Choosing the five youngest processes might finish the slowest of these rotations. It was not tried: it helps only if the oldest process restarts next, and a liar could claim any age.
 
+One plan with a restart every 1.76 s misses the limit [with 13 of 24 seeds](../reviews/schedule.md), and did so with 2 in release 0.4.0. Of 20 similar plans, 3 and 6 miss it.
+
 No protocol can fix every such schedule: one that restarts an operator whenever it begins a shuffle has one fault at a time, and allows no shuffle.
 `TestRestartsInTurnMeetTheDeadline` does that to the proofs, and is expected to fail.

@@ -44,4 +44,4 @@ One check has no successor: that the previous release refuses an upgraded data d
 | `elgamal`'s two cache limits | The mixer decides by its memory limit, in `TestCachesFollowTheMemoryLimit`. |
 | A failed statement and a savepoint on SQLite | They tested the guard for drivers without commit hooks, which are now refused. |
 | `max_round_size` of at most 2,000,000 | The format's limit applies. |
-| A peer counts as stopped only if nobody hears it | Two operators may now hear it, and the test has both sides of that limit. |
+| A peer counts as stopped only if nobody hears it | Two operators could hear it for a while. [Another review](schedule.md) restored the rule and its test. |
