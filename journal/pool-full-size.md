@@ -47,3 +47,73 @@ because two machines had a third of their time stolen. One run each cannot show 
 
 The sort now overlaps the arrival of the slices, and the load generator needs less CPU time. Do three rounds of 6,000,000 rows meet 45 s, with every payload checked,
 and can the pools take 100,000 single requests a second? That needs R4 again, with eight machines for the load.
+
+All runs are of commit 18d45d7. The batches of 200 arrived at 80,000 a second, 80% of them at two operators.
+
+| Run | Rows | Shuffles | Cutoff to publication | Receipt p99 | Checked | Note |
+|---|---|---|---|---|---|---|
+| g | 1,999,943 | 8 | 30.1 s | 2.7 to 4.8 s | 3 of 8 generators | 100,000 single requests a second for 20 s. Five generators ran out of file descriptors afterwards. |
+| h | 5,336,199 | 7 | 56.8 s | 23 s | 5 of 8 | A worker of a busy entry had 47% of its time stolen, and the other 663,801 rows missed the cutoff. Three generators timed out in their download. |
+| i | 6,000,000 | 8 | 47.0 s | 1.25 s | All | |
+| j | 5,986,368 | 9 | 49.4 s | 1.43 s | All | 13,632 late submissions went to the next round. |
+| k | 750,000 | 9 | 11.1 s | 0.77 s | All | |
+
+No check found a violation. **The goals of 45 s, 6 s and 0.5 s are all missed,** and no three clean rounds of 6,000,000 rows with nine shuffles exist on one build.
+Release 0.4.0 refuses these rounds, so there is no alternating run. It took 25 µs a row on one machine, and a pool of four takes 8.2.
+
+The missing shuffles are new since run f. The measurement before the cutoff now covers large rounds, and left out operators as slow. In runs h and i each
+had a worker with about half of its time stolen. The operator of run i needed 60 s to verify the round, against 36 s for the median one. In run g the busier entry was
+left out, whose workers were saturated by intake and would have been idle after the cutoff. That exclusion cost a shuffle for nothing.
+
+## Where the time goes
+
+From `petrel trace --summary`. Run j, at 2.9 times its limit of 17.3 s, which is 90 µs a row on 32 cores and 0.45 s of messages:
+
+| Phase | Half | 90% | Last | Computing | Transferring | Disk | Waiting, and for what | Stolen |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Agreement | 0.32 | 0.33 | 0.34 | 6% | 0% | 0% | 94%: votes 47%, seals and the proposal 28%, batches 17% | 6% |
+| Cascade | 20.38 | 20.39 | 20.40 | 39% | 11% | 1% | 48%: stages 44%, columns 3% | 8% |
+| Proving | 30.57 | 30.59 | 30.59 | 74% | 12% | 0% | 13%: columns 6%, proofs 6% | 7% |
+| Verifying | 39.18 | 45.29 | 51.03 | 73% | 2% | 0% | 25%: slices 11%, files 7%, the gate 6% | 7% |
+| Decrypting | 49.17 | 52.75 | 61.65 | 44% | 8% | 0% | 47%: slices 35%, publication 6%, signatures 5% | 5% |
+| Publishing | 49.32 | 52.84 | 61.74 | 0% | 0% | 20% | 79%: signatures 68%, publication 11% | 3% |
+
+Run k, at 4.3 times its limit of 2.56 s:
+
+| Phase | Half | 90% | Last | Computing | Transferring | Disk | Waiting, and for what | Stolen |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Agreement | 0.40 | 0.41 | 0.43 | 23% | 13% | 0% | 63%: votes 27%, seals and the proposal 21%, batches 14% | 13% |
+| Cascade | 4.88 | 4.89 | 4.89 | 22% | 21% | 1% | 56%: stages 52%, columns 3% | 10% |
+| Proving | 6.82 | 6.83 | 6.84 | 55% | 23% | 0% | 23%: proofs 12%, columns 8% | 11% |
+| Verifying | 7.68 | 9.20 | 10.01 | 57% | 5% | 0% | 39%: slices 12%, files 12%, the gate 10% | 11% |
+| Decrypting | 11.05 | 11.10 | 12.39 | 13% | 10% | 0% | 77%: slices 63%, signatures 9%, files 4% | 7% |
+| Publishing | 11.12 | 11.13 | 12.44 | 0% | 0% | 7% | 93%: signatures 88%, publication 5% | 2% |
+
+Release 0.4.0 with 2,000,000 rows on nine machines, at 1.9 times its limit. Its causes of waiting were not measured.
+
+| Phase | Half | 90% | Last | Computing | Transferring | Disk | Waiting |
+|---|---|---|---|---|---|---|---|
+| Agreement | 0.5 | 0.6 | 0.6 | 44% | 0% | 0% | 56% |
+| Cascade | 16.2 | 16.2 | 16.3 | 69% | 16% | 1% | 14% |
+| Proving | 27.6 | 27.7 | 27.8 | 90% | 10% | 0% | 0% |
+| Verifying | 40.8 | 44.8 | 50.1 | 96% | 2% | 0% | 1% |
+| Decrypting | 49.8 | 50.6 | 55.3 | 72% | 9% | 0% | 19% |
+| Publishing | 50.0 | 50.0 | 50.0 | 0% | 0% | 29% | 71% |
+
+In run c a worker used 177 to 247 CPU seconds, with a median of 195, and the coordinator 15 to 19. That is 133 µs a row for an operator, as in 0.4.0, or 25 s on 32 cores.
+A worker's peak memory was 4.8 to 5.1 GB, and the coordinator's 1.5 to 1.7 GB. In runs c and d, the coordinators with the least traffic moved 65 to 75 LAN bytes a row.
+The others moved 100 to 650. We infer that the generators' downloads caused that, since the outputs then passed through the coordinator at 256 bytes a row.
+
+**The sort's gain.** From the last slice to the sorted outputs, the five fastest operators took 2.7 to 3.5 s in run c, and 1.0 to 1.3 s in run j.
+
+## What stands in the way
+
+1. **A pool is as slow as its slowest worker, and a chain as its slowest pool.** In runs c, d, i and j, two to four of the 36 machines lost over 20% of their time to the host.
+   In run j the first four shufflers each had one. The hops after the first took them 2.6 to 3.8 s, and the other operators 0.5 to 1.2 s. The last proof ended 4.6 s after the first. The slow
+   machines changed between runs five minutes apart, so weights would have to be measured seconds before the cutoff, or work would have to move during the round.
+2. **The last slice ends 6 s after the first.** A slow operator combines a slice like any other, and its default shares are replaced only once the others' gates have
+   opened. Smaller slices for slow operators, or extra shares that are prepared in the cascade's idle half, would cut that.
+3. **The cascade computes for under half of its time.** A hop waits for a whole column, its exchange, and a link that carries both.
+4. **750,000 rows** spend over half of the round waiting: 4.5 s in the cascade, and 3.4 s from the fifth gate to the sorted outputs. We did not separate the stolen time from cold connections there.
+5. **Single requests.** One busy entry had a worker with half of its time stolen. The workers of the other were saturated: about 43% user time, 28% system time, and up to 22% stolen. In a profile of one, the weighted sum
+   took 21% of the process's time and precomputed pads 8%, both at background priority. Verifying submissions took 18%, and HTTP 12%.
