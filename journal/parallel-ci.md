@@ -38,3 +38,13 @@ They now get eight cores without idle work, as do the TypeScript tests.
 
 `make test` first sampled only `faulttest` and the simulation. By the table, that would have taken over ten minutes on eight cores, so it also samples the other clusters in `internal/testing`.
 The sample is a hash of the seed and the test's name, so a new test changes no other test's selection.
+
+## The first whole run
+
+It took 758 s on a machine that other work held at a load average of 240, and three suites failed. Two were real defects: a warning printed a path that looked
+like a key, and the sort's sample put a small round's coordinator at 101.5 LAN bytes a row. In the third, `TestRollingRestartUnderLoad` fell ever further behind its
+rounds of 4 s, in a shard that ran several networks on four cores. Alone on four cores it takes 29 s.
+
+On two cores beside four busy loops, the test passes with both builds, but a round there takes about as long as its 4 s. The slowest round took 7.9, 13.1 and 15.0 s,
+against 4.8, 4.9, 6.9 and 7.4 s with 0.4.0. Rounds without a restart take the same time in both, so we suspect the rebuilt schedule's waits after one. That is not diagnosed.
+`opstest` now has four shards in place of two, and the test is unchanged.
