@@ -20,6 +20,7 @@ import (
 	"regexp"
 
 	"petrel.example/petrel/internal/platform/durable"
+	"petrel.example/petrel/internal/platform/secret"
 	"petrel.example/petrel/internal/platform/textfile"
 )
 
@@ -77,7 +78,8 @@ func ListModeWarnings(allowedMode fs.FileMode, paths ...string) (warnings []stri
 	for _, path := range paths {
 		// systemd grants a credential through an ACL, whose mask shows as the group's bits.
 		if info, err := os.Stat(path); err == nil && info.Mode().IsRegular() && info.Mode().Perm()&^allowedMode != 0 && path != FindCredential(filepath.Base(path)) {
-			warnings = append(warnings, fmt.Sprintf("the private key %s has mode %04o, so other users can access it; restrict it with chmod 600", path, info.Mode().Perm()))
+			warnings = append(warnings, fmt.Sprintf("the private key %s has mode %04o, so other users can access it; restrict it with chmod 600",
+				secret.Redact(path, path), info.Mode().Perm()))
 		}
 	}
 	return warnings
