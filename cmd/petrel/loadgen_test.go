@@ -59,6 +59,9 @@ func TestLookupsAndSummariesOfTwoGenerators(t *testing.T) {
 	if expected := s.runCommand("", "loadgen check --json", histories...).expectExit(0); output != expected {
 		t.Errorf("the summaries give %s, and the histories %s", output, expected)
 	}
+	for _, duplicate := range []string{summaries[0], histories[0]} {
+		s.runCommand("", "loadgen check", summaries[0], duplicate).expectExit(exitUsage, "is already merged")
+	}
 	var report loadgen.Report
 	if err := json.Unmarshal([]byte(output), &report); err != nil || report.SubmissionCount != 80 || report.Lookups == nil {
 		t.Fatalf("report %s and error %v, expected 80 submissions and lookups", output, err)

@@ -45,3 +45,16 @@ One check has no successor: that the previous release refuses an upgraded data d
 | A failed statement and a savepoint on SQLite | They tested the guard for drivers without commit hooks, which are now refused. |
 | `max_round_size` of at most 2,000,000 | The format's limit applies. |
 | A peer counts as stopped only if nobody hears it | Two operators could hear it for a while. [Another review](schedule.md) restored the rule and its test. |
+
+## The load generator's tests, and two edits of reviews
+
+These verdicts come from reading, by a model that wrote none of the changes.
+
+| Test | Verdict |
+|---|---|
+| `loadgen.checkFiles` | As strict. Compaction was removed, and each prefix of the files is replaced by summaries with an equal report. The assertion that compaction frees requests has no subject left. |
+| `TestAnonymitySetIsCheckedByTheRulesOfItsLabel` | As strict. It called only the check of submissions before. It now runs the whole check without P4 and P5, which have their own cases. |
+| The lookup indexes of 20 rounds | Restored by `TestLookupKeepsTheIndexesOfManyRounds`, with an exact count of opens. |
+| `api/fairness_test.go` | As strict. The delay moved to `OpenUncheckedInputIDs`, which each proof calls; no limit changed. |
+| `TestEndpointRangesApplyToResolvedAddresses` | The same 15 cases and results. The dialling operator now has the peer's roster address, so this table does not cover operators in different ranges. |
+| `TestPoolsReleaseNoShareBeforeTheGate` | Stricter in one respect: it also requests chains that are proved later. **Weaker in two, not restored:** after the decision it forbids bytes only for chains that end at the tagger, not for every unpublished chain, and it accepts bytes of any other chain in place of the published one's. |

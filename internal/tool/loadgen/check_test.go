@@ -55,7 +55,7 @@ func newScenario() *scenario {
 func (s *scenario) encodeFile(submissions []SubmissionRecord) []byte {
 	var file bytes.Buffer
 	encoder := json.NewEncoder(&file)
-	encoder.Encode(line{Run: &RunRecord{historyVersion, getTestNetwork().ID, 1, 1}})
+	encoder.Encode(line{Run: &RunRecord{historyVersion, getTestNetwork().ID, 1, 1, ""}})
 	for _, submission := range submissions {
 		start, latency := getTestNetwork().GenesisTime, time.Duration(submission.ID.Hash[0]+1)*time.Second
 		encoder.Encode(line{Request: &RequestRecord{ScheduledAt: start, CompletedAt: start.Add(latency), Submissions: []SubmissionRecord{submission}}})
@@ -199,7 +199,7 @@ func TestAnonymitySetIsCheckedByTheRulesOfItsLabel(t *testing.T) {
 		id, history := protocol.SubmissionID{Label: 4}, NewHistory(network)
 		var file bytes.Buffer
 		for _, record := range []line{
-			{Run: &RunRecord{historyVersion, network.ID, 4, 1}},
+			{Run: &RunRecord{historyVersion, network.ID, 4, 1, ""}},
 			{Request: &RequestRecord{CompletedAt: network.Cutoff(4).Add(test.receiptOffset), Submissions: []SubmissionRecord{{ID: id, Outcome: OutcomeReceipt}}}},
 			{Publication: &PublicationRecord{Header: protocol.Header{Round: test.round, InputCount: 1, Configuration: configuration.Hash(test.round)}}},
 			{Amendments: &test.amendments},

@@ -8,6 +8,8 @@ import (
 	"io"
 	"os"
 	"slices"
+	"sync"
+	"time"
 
 	"petrel.example/petrel/client"
 	"petrel.example/petrel/internal/failover"
@@ -28,8 +30,12 @@ func (g *generator) recordContents(ctx context.Context, number uint64) error {
 	if g.countPublications(number) == 0 {
 		return context.Cause(ctx)
 	}
-	ctx, cancel := context.WithTimeout(ctx, g.Timeout)
-	defer cancel()
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	watchdog := time.AfterFunc(g.Timeout, func() { cancel(fmt.Errorf("no progress for the timeout of %v", g.Timeout)) })
+	defer watchdog.Stop()
+	reportProgress := func() { watchdog.Reset(g.Timeout) }
+	inputProgress, outputProgress := &listProgress{report: reportProgress}, &listProgress{report: reportProgress}
 	var inputs, outputs *os.File
 	var header protocol.Header
 	reader := g.clients[0]
@@ -44,11 +50,11 @@ func (g *generator) recordContents(ctx context.Context, number uint64) error {
 		}
 		if inputs == nil {
 			inputs, err = g.downloadList(ctx, publishedList{fmt.Sprintf("/v1/rounds/%d/inputs", number),
-				protocol.SubmissionIDSize, header.InputCount, header.InputRoot})
+				protocol.SubmissionIDSize, header.InputCount, header.InputRoot}, inputProgress)
 		}
 		if err == nil {
 			outputs, err = g.downloadList(ctx, publishedList{fmt.Sprintf("/v1/rounds/%d/outputs?encoding=binary", number),
-				protocol.PayloadSize, header.InputCount, header.OutputRoot})
+				protocol.PayloadSize, header.InputCount, header.OutputRoot}, outputProgress)
 		}
 		return err
 	})
@@ -61,17 +67,20 @@ func (g *generator) recordContents(ctx context.Context, number uint64) error {
 		err = g.recordLists(header, inputs, outputs)
 	}
 	if err != nil {
-		return fmt.Errorf("download round %d: %w", number, err)
+		return fmt.Errorf("download round %d: %w", number, cmp.Or(context.Cause(ctx), err))
 	}
 	g.printProgress("Round %d: downloaded %d outputs.", number, header.InputCount)
 	return g.flush()
 }
 
 // downloadList returns a scratch file with list from any operator, checked against its root.
-func (g *generator) downloadList(ctx context.Context, list publishedList) (*os.File, error) {
+func (g *generator) downloadList(ctx context.Context, list publishedList, progress *listProgress) (*os.File, error) {
 	size := int64(list.recordSize) * int64(list.recordCount)
 	completed := make(chan *os.File, g.Network.OperatorCount())
-	_, err := failover.AskAny(ctx, g.roster, g.roster.PlanDownload(g.roster.RankedEndpoints, size),
+	plan := g.roster.PlanDownload(g.roster.RankedEndpoints, size)
+	// The default delay grows with size, and would keep a slow operator as the only source beyond the timeout.
+	plan.HedgeDelay = min(plan.HedgeDelay, g.Timeout/4)
+	_, err := failover.AskAny(ctx, g.roster, plan,
 		func(ctx context.Context, endpoint *client.Endpoint) (struct{}, error) {
 			file, err := createScratchFile()
 			if err != nil {
@@ -79,7 +88,8 @@ func (g *generator) downloadList(ctx context.Context, list publishedList) (*os.F
 			}
 			// The client knows the addresses of operators that have moved.
 			request := fetch.Request{URL: g.clients[0].GetOperator(endpoint.Index).FormatURL("%s", list.path), MaxSize: size}
-			if err = fetch.Send(ctx, g.httpClient, request, localWriter{file}); err == nil {
+			destination := io.MultiWriter(localWriter{file}, &progressWriter{progress: progress})
+			if err = fetch.Send(ctx, g.httpClient, request, destination); err == nil {
 				err = list.checkRoot(file)
 			}
 			if err != nil {
@@ -106,6 +116,31 @@ func (l publishedList) checkRoot(file *os.File) error {
 		return fetch.NewInvalidResponseError("the list does not match the Merkle root in the signed header")
 	}
 	return nil
+}
+
+// listProgress calls report whenever an attempt has received more of a list than any other.
+// Attempts that repeatedly fail at the same offset therefore do not extend the timeout.
+type listProgress struct {
+	report  func()
+	mutex   sync.Mutex
+	maxSize int64
+}
+
+// progressWriter counts the bytes of one attempt.
+type progressWriter struct {
+	progress *listProgress
+	size     int64
+}
+
+func (w *progressWriter) Write(data []byte) (int, error) {
+	w.progress.mutex.Lock()
+	defer w.progress.mutex.Unlock()
+	w.size += int64(len(data))
+	if w.size > w.progress.maxSize {
+		w.progress.maxSize = w.size
+		w.progress.report()
+	}
+	return len(data), nil
 }
 
 // localWriter keeps a full disk from counting as an operator's failure.

@@ -8,6 +8,7 @@ import (
 	"strings"
 	"sync/atomic"
 
+	"petrel.example/petrel/internal/platform/descriptors"
 	"petrel.example/petrel/protocol"
 )
 
@@ -36,7 +37,7 @@ type balancer struct {
 
 // NewTransport returns a client transport that sends each operator's submissions to its entries in turn, over plain HTTP.
 func (e Entries) NewTransport(network *protocol.Network) http.RoundTripper {
-	b := &balancer{inlineTransport: newInlineTransport(), workers: map[string][]string{}}
+	b := &balancer{inlineTransport: newInlineTransport(descriptors.GetLimit()), workers: map[string][]string{}}
 	for _, operator := range network.Operators {
 		if apiURL, err := url.Parse(operator.APIURL); err == nil {
 			b.workers[apiURL.Host] = e[operator.Index]

@@ -41,6 +41,8 @@ type RunRecord struct {
 	NetworkID  protocol.Hash `json:"network_id"`
 	FirstRound uint64        `json:"first_round"`
 	RoundCount int           `json:"round_count"`
+	// ID is random. The histories of release 0.4.0 have none.
+	ID string `json:"id,omitempty"`
 }
 
 // RequestRecord is one request, from its scheduled send time to its last retry.
@@ -155,6 +157,8 @@ func (h *History) validateLine(parsed line) error {
 		return fmt.Errorf("version %d, expected %d", run.Version, historyVersion)
 	case run.NetworkID != h.Network.ID:
 		return fmt.Errorf("network %s, expected %s", run.NetworkID, h.Network.ID)
+	case run.ID != "" && slices.Contains(h.Runs, *run):
+		return fmt.Errorf("run %q is already merged; pass each generator's history or summary once", run.ID)
 	default:
 		return validateRounds(run.FirstRound, run.RoundCount)
 	}

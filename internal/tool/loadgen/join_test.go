@@ -24,7 +24,7 @@ func deriveSubmission(index int) SubmissionRecord {
 // generateLines passes a correct history of one round with rowCount single requests to addLine.
 func generateLines(rowCount int, addLine func(line)) {
 	network, random := getTestNetwork(), rand.New(rand.NewPCG(1, 0))
-	addLine(line{Run: &RunRecord{historyVersion, network.ID, 1, 1}})
+	addLine(line{Run: &RunRecord{historyVersion, network.ID, 1, 1, ""}})
 	for index := range rowCount {
 		completedAt := network.GenesisTime.Add(time.Duration(random.Int64N(int64(time.Second))))
 		addLine(line{Request: &RequestRecord{1, false, network.GenesisTime, completedAt, []SubmissionRecord{deriveSubmission(index)}}})

@@ -57,7 +57,8 @@ type Config struct {
 	RoundCount int
 	// Seed determines the send times and the entries, but not the payloads.
 	Seed uint64
-	// Timeout is how long after the last cutoff the run waits for publication.
+	// Timeout is how long after the last cutoff the run waits for publication,
+	// and how long a download may make no progress.
 	Timeout time.Duration
 	// History receives the history as JSON Lines, and Progress lines of text. Both may be nil.
 	History, Progress io.Writer
@@ -135,7 +136,8 @@ func (g *generator) runRounds(ctx context.Context) (err error) {
 		}
 	}
 	lastRound := g.FirstRound + uint64(g.RoundCount) - 1
-	g.recordLine(line{Run: &RunRecord{historyVersion, g.Network.ID, g.FirstRound, g.RoundCount}})
+	runID := fmt.Sprintf("%016x", rand.Uint64()) // Generators can share a seed.
+	g.recordLine(line{Run: &RunRecord{historyVersion, g.Network.ID, g.FirstRound, g.RoundCount, runID}})
 	g.printProgress("Loading rounds %d to %d. The first cutoff is in %v.", g.FirstRound, lastRound, time.Until(g.Network.Cutoff(g.FirstRound)).Round(time.Second))
 
 	var background sync.WaitGroup

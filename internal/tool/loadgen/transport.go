@@ -28,9 +28,13 @@ const (
 // quarter less CPU time than http.Transport, with two more goroutines for each connection, which sends the rest.
 type inlineTransport struct {
 	standard *http.Transport
+	// requestSlots has an element for each submission or lookup in progress. Its capacity bounds
+	// the sum of those and of the connections in idleByHost.
+	requestSlots chan struct{}
 
 	mutex      sync.Mutex
 	idleByHost map[string][]*inlineConnection // The most recently used is last.
+	idleCount  int
 }
 
 type inlineConnection struct {
@@ -40,16 +44,30 @@ type inlineConnection struct {
 	idleSince time.Time
 }
 
-func newInlineTransport() *inlineTransport {
+// newInlineTransport uses 3/4 of descriptorLimit for submissions and lookups, and 1/8 for the idle connections
+// of http.Transport. The remainder is reserved for downloads, long polls and scratch files.
+func newInlineTransport(descriptorLimit int) *inlineTransport {
 	standard := fetch.NewTransport()
 	standard.MaxIdleConnsPerHost = maxIdleConnectionsPerHost
-	return &inlineTransport{standard: standard, idleByHost: map[string][]*inlineConnection{}}
+	standard.MaxIdleConns = descriptorLimit / 8
+	return &inlineTransport{standard: standard, requestSlots: make(chan struct{}, descriptorLimit*3/4),
+		idleByHost: map[string][]*inlineConnection{}}
 }
 
 func (t *inlineTransport) RoundTrip(request *http.Request) (*http.Response, error) {
+	if !strings.Contains(request.URL.Path, "/v1/submissions") {
+		return t.standard.RoundTrip(request)
+	}
+	select {
+	case t.requestSlots <- struct{}{}:
+		defer func() { <-t.requestSlots }()
+	case <-request.Context().Done():
+		return nil, context.Cause(request.Context())
+	}
 	proxyURL, err := t.standard.Proxy(request)
 	if proxyURL != nil || err != nil || request.URL.Scheme != "http" ||
-		request.ContentLength > wire.MaxSubmissionBodySize || !strings.Contains(request.URL.Path, "/v1/submissions") {
+		request.ContentLength > wire.MaxSubmissionBodySize {
+		t.closeExcessConnections()
 		return t.standard.RoundTrip(request)
 	}
 	ctx, address := request.Context(), net.JoinHostPort(request.URL.Hostname(), cmp.Or(request.URL.Port(), "80"))
@@ -63,6 +81,7 @@ func (t *inlineTransport) RoundTrip(request *http.Request) (*http.Response, erro
 			request.Body, _ = request.GetBody() // The body is in memory.
 		}
 	}
+	t.closeExcessConnections()
 	socket, err := (&net.Dialer{Timeout: dialTimeout}).DialContext(ctx, "tcp", address)
 	if err != nil {
 		return nil, err
@@ -115,8 +134,22 @@ func (t *inlineTransport) takeIdleConnection(address string) (connection *inline
 	if len(idle) > 0 {
 		connection, idle = idle[len(idle)-1], idle[:len(idle)-1]
 	}
+	t.idleCount -= len(t.idleByHost[address]) - len(idle)
 	t.idleByHost[address] = idle
 	return connection
+}
+
+// closeExcessConnections closes idle connections until each request in progress can have a descriptor.
+func (t *inlineTransport) closeExcessConnections() {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for address, idle := range t.idleByHost {
+		for len(idle) > 0 && t.idleCount+len(t.requestSlots) > cap(t.requestSlots) {
+			idle[0].Close()
+			idle, t.idleCount = idle[1:], t.idleCount-1
+		}
+		t.idleByHost[address] = idle
+	}
 }
 
 func (t *inlineTransport) addIdleConnection(address string, connection *inlineConnection) (isAdded bool) {
@@ -126,6 +159,7 @@ func (t *inlineTransport) addIdleConnection(address string, connection *inlineCo
 		return false
 	}
 	connection.idleSince = time.Now()
+	t.idleCount++
 	t.idleByHost[address] = append(t.idleByHost[address], connection)
 	return true
 }
@@ -141,4 +175,5 @@ func (t *inlineTransport) CloseIdleConnections() {
 		}
 	}
 	clear(t.idleByHost)
+	t.idleCount = 0
 }

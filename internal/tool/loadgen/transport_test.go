@@ -7,8 +7,10 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptest"
+	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"petrel.example/petrel/internal/fetch"
 )
@@ -39,7 +41,7 @@ func TestInlineTransportReusesAndReplacesConnections(t *testing.T) {
 	}
 	server.Start()
 	defer server.Close()
-	httpClient := fetch.NewHTTPClient(newInlineTransport())
+	httpClient := fetch.NewHTTPClient(newInlineTransport(1024))
 	defer httpClient.CloseIdleConnections()
 	expectEcho := func(ctx context.Context, text string, expectedErr error, expectedCount int64) {
 		t.Helper()
@@ -60,4 +62,41 @@ func TestInlineTransportReusesAndReplacesConnections(t *testing.T) {
 	expectEcho(t.Context(), "after cancel", nil, 4)
 	expectEcho(t.Context(), "oversized", fetch.ErrUnreachable, 4)
 	expectEcho(t.Context(), "last", nil, 5)
+}
+
+func TestConnectionsStayWithinTheDescriptorLimit(t *testing.T) {
+	const descriptorLimit, maxConnectionCount = 8, 6
+	transport := newInlineTransport(descriptorLimit)
+	httpClient := fetch.NewHTTPClient(transport)
+	defer httpClient.CloseIdleConnections()
+	for range 3 { // Each server's connections replace the idle ones of the previous server.
+		var arrivalCount atomic.Int64
+		saturated := make(chan struct{})
+		server := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) {
+			if arrivalCount.Add(1) == maxConnectionCount {
+				close(saturated)
+			}
+			<-saturated
+			time.Sleep(time.Millisecond) // The service time makes requests overlap.
+		}))
+		defer server.Close()
+		var requests sync.WaitGroup
+		for range 50 {
+			requests.Go(func() {
+				_, err := fetch.Body(t.Context(), httpClient, fetch.Request{URL: server.URL + "/v1/submissions"})
+				if err != nil {
+					t.Error(err)
+				}
+			})
+		}
+		requests.Wait()
+		openCount := 0
+		for _, idle := range transport.idleByHost {
+			openCount += len(idle)
+		}
+		if openCount > maxConnectionCount || openCount != transport.idleCount {
+			t.Errorf("%d open connections and idleCount %d, expected equal counts of at most %d",
+				openCount, transport.idleCount, maxConnectionCount)
+		}
+	}
 }
