@@ -1,5 +1,7 @@
 # The load generator ran out of descriptors, and abandoned slow downloads
 
+Status: fixed
+
 Both were seen on 36 machines with eight generators. The causes come from reading the code, and the fixes were tested only on loopback.
 
 **Descriptors.** At 12,500 single requests a second, five generators could not create a scratch file. Requests were limited to 16,384, but each host also kept up to 4,096 idle connections, and hedges and lookups added more.

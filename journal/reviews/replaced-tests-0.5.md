@@ -57,4 +57,4 @@ These verdicts come from reading, by a model that wrote none of the changes.
 | The lookup indexes of 20 rounds | Restored by `TestLookupKeepsTheIndexesOfManyRounds`, with an exact count of opens. |
 | `api/fairness_test.go` | As strict. The delay moved to `OpenUncheckedInputIDs`, which each proof calls; no limit changed. |
 | `TestEndpointRangesApplyToResolvedAddresses` | The same 15 cases and results. The dialling operator now has the peer's roster address, so this table does not cover operators in different ranges. |
-| `TestPoolsReleaseNoShareBeforeTheGate` | Stricter in one respect: it also requests chains that are proved later. **Weaker in two, not restored:** after the decision it forbids bytes only for chains that end at the tagger, not for every unpublished chain, and it accepts bytes of any other chain in place of the published one's. |
+| `TestPoolsReleaseNoShareBeforeTheGate` | Stricter in one respect: it also requests chains that are proved later. **Weaker in two, not restored:** after the decision it forbids bytes only for chains that end at the tagger, not for every unpublished chain, and it accepts bytes of any other chain in place of the published one's. `checkChain` still verifies each chain that gets a share. |
