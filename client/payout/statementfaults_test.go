@@ -28,7 +28,10 @@ func TestFailedStatementOfAnyCallStoresNothing(t *testing.T) {
 // dumpTables returns the sorted rows of the store and of the wallet.
 func (l *testLedger) dumpTables() (lines []string) {
 	rows := cryptotest.Must(l.db.Query(`SELECT kind || subject FROM entries UNION ALL SELECT checkpoint FROM petrel_checkpoint UNION ALL
-		SELECT submission_id || status FROM petrel_charges UNION ALL SELECT withdrawal_key || submission_id FROM petrel_withdrawals ORDER BY 1`))
+		SELECT submission_id || status FROM petrel_charges UNION ALL SELECT withdrawal_key || submission_id FROM petrel_withdrawals
+		UNION ALL SELECT 'staged inputs ' || is_committed || submission_ids FROM petrel_staged_inputs
+		UNION ALL SELECT 'staged outputs ' || is_committed || output_count FROM petrel_outbox_ranges
+		UNION ALL SELECT 'payment ' || id FROM petrel_outbox ORDER BY 1`))
 	defer rows.Close()
 	for rows.Next() {
 		lines = append(lines, "")

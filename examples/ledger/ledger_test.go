@@ -154,10 +154,10 @@ func (s *scenario) failEachTable(name string) {
 	checkpointWrite := []string{"INSERT", "UPDATE"}[s.countRows("petrel_checkpoint")] + " ON petrel_checkpoint"
 	s.injectRollback(thirdEntry, func() {
 		for _, event := range []string{checkpointWrite, "UPDATE ON petrel_charges"} {
-			s.injectRollback(event, func() { s.expectFailure(name, "injected fault") })
+			s.injectRollback(event, func() { s.expectFailure(name, "injected fault at "+event) })
 		}
 		process := s.startProgram(name)
-		process.WaitForOutput("injected fault")
+		process.WaitForOutput("injected fault at " + thirdEntry)
 		process.Kill()
 	})
 	cryptotest.Must(s.db.Exec("UPDATE petrel_outbox SET due_at = 0"))
@@ -181,7 +181,8 @@ func (s *scenario) failCharge(cluster *apitest.Cluster) {
 
 func (s *scenario) injectRollback(event string, runProgram func()) {
 	name := `"` + event + `"`
-	cryptotest.Must(s.db.Exec("CREATE TRIGGER " + name + " AFTER " + event + " BEGIN SELECT RAISE(ROLLBACK, 'injected fault'); END"))
+	action := "SELECT RAISE(ROLLBACK, 'injected fault at " + event + "')"
+	cryptotest.Must(s.db.Exec("CREATE TRIGGER " + name + " AFTER " + event + " BEGIN " + action + "; END"))
 	runProgram()
 	cryptotest.Must(s.db.Exec("DROP TRIGGER " + name))
 }
