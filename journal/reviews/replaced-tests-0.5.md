@@ -1,7 +1,7 @@
 # Is every test that changed after release 0.4.0 as strict?
 
 A model that wrote none of the changes compared each test, helper and test constant of commit 0de9c9d with its successor, by name and across moved files.
-**The last commit covered is 511cfab.** Tests that were both added and changed since 0de9c9d were checked only where a commit's subject said so. Unless a row says "run", the verdict comes from reading.
+**The last commit covered is 1d17f89.** The first three sections go up to 511cfab. Tests that were both added and changed since 0de9c9d were checked only where a commit's subject said so. Unless a row says "run", the verdict comes from reading.
 
 ## Strictness that was lost
 
@@ -15,7 +15,7 @@ A model that wrote none of the changes compared each test, helper and test const
 | `cascade.TestSharedCoresStartNoDiagnosis` | It counted probes, which a diagnosis may omit. | It counts processor tests too. |
 | `api.TestLookupIndexesEachRoundOnceAndDetectsDamage` | Its successor has one round in place of 20. | `TestLookupKeepsTheIndexesOfManyRounds` |
 
-One check has no successor: that the previous release refuses an upgraded data directory. The store's format is still 4, so release 0.4.0 does not refuse it.
+The check that the previous release refuses an upgraded data directory had no successor at 511cfab. It came back with the directory's version 5, as `TestPreviousReleaseRefusesAnUpgradedDirectory`.
 
 ## As strict, or stricter
 
@@ -58,3 +58,31 @@ These verdicts come from reading, by a model that wrote none of the changes.
 | `api/fairness_test.go` | As strict. The delay moved to `OpenUncheckedInputIDs`, which each proof calls; no limit changed. |
 | `TestEndpointRangesApplyToResolvedAddresses` | The same 15 cases and results. The dialling operator now has the peer's roster address, so this table does not cover operators in different ranges. |
 | `TestPoolsReleaseNoShareBeforeTheGate` | Stricter in one respect: it also requests chains that are proved later. **Weaker in two, not restored:** after the decision it forbids bytes only for chains that end at the tagger, not for every unpublished chain, and it accepts bytes of any other chain in place of the published one's. `checkChain` still verifies each chain that gets a share. |
+
+## The payout tests in detail
+
+Another model that wrote none of the changes compared these with 0de9c9d. It ran the three tests that it changed, and no TypeScript test.
+
+| Change | Verdict |
+|---|---|
+| The ledger's fault sequence | **Weaker, restored (run).** Two faults were active at once with one message, so the wallet's fault could pass for the store's. Each message now names its statement. The kill during a commit now hits a payment; `TestBooksBalanceAfterACrashAtEachStep` kills the other steps. |
+| The wallet's failed statements | **Weaker, partly restored (run).** `Abandon` fails at each statement again, which no test did with an outbox. `Run` does not: with the old assertion, it succeeds although statement 5 fails. A failed scan may be called again, which is the likely cause, but was not traced. `TestOutbox/FailedStatements` fails each statement of the staging, the commit and the recording. |
+| `dumpTables` | **Weaker with an outbox, restored (run).** The comparison after a failed statement left out the three tables that now hold a settlement. |
+| The ledger's limit of 100 lines | **Weaker, not restored.** The Go program has 120 lines, and only the 82 of `main.go` are counted. The manual no longer states the limit. The TypeScript program is counted whole. |
+| `TestOpenBugs/RefusedPayload` | Stricter for an outbox. A callback that refuses a payload still stops the loop: `TestSetAsideRounds/RefusedOutputs` asserts its error and no payment, and [the manual](../../docs/payouts.md#a-settlement-callback) says so. The bug is fixed only for wallets that change to an outbox. |
+| The two cases `WithoutHook`, and `FailedStatement` and `Savepoint` on SQLite | Removed behaviour: they ran through the guard for drivers without hooks. The refusal of such a driver is tested, and is in the changelog. With hooks, `ReturnedFailure`, `HandledConstraintError`, `RollbackAtEachStatement` and the set-aside tests still run on SQLite. |
+| A full SQLite file of 40 pages, not 20 | As strict. The schema is larger. The row of 1 MiB still exceeds the limit, and both errors are still asserted. |
+| An unsupported checkpoint of version 3, not 2 | As strict: it is the first unsupported version. |
+| 50 withdrawals in `package.test.js`, not 25 | A larger workload with the same assertions. |
+| The lost commit in TypeScript | Unchanged with a callback. The new run with an outbox needs a third round for its refund, and loses no answer of a refund's commit. |
+| `SIGQUIT` for PostgreSQL in TypeScript | As strict. It ends a server whose directory is then deleted, and the ledger's tests still wait for their pools to end. |
+
+## Other changes after 511cfab
+
+No assertion, limit or seed was loosened. Most changes add tests or rename helpers.
+
+| Change | Verdict |
+|---|---|
+| `liveness/stops_test.go` | Equal to that of 0de9c9d again. |
+| `outputsort.sortOnRanges` | It takes the product's new sample size, with the same assertions. |
+| More shards for `opstest` and `workertest` | The tests are unchanged, but fewer share a set of cores. It followed a failure of `TestRollingRestartUnderLoad`, whose slowest rounds on busy cores are [slower than in 0.4.0](../parallel-ci.md#the-first-whole-run). That is not diagnosed. |
