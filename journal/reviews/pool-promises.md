@@ -17,7 +17,7 @@ The runs found one bug, and two limits beyond the fault model that the manual di
 | | Without both holders, an operator abstains until it has the batch or its rounds are published. | Runs 2, 6, 9, 12, 13 | Held |
 | | A removed worker hands over its batches and parts, the last one to the coordinator. | Runs 3, 10 | Held |
 | | Lost or damaged parts are restored from other operators. | `verify` after each run | [Broken, and fixed](../bugs/damaged-part-hides-restored-copy.md) |
-| Recovery | `--accept-data-loss` resumes a network without a quorum of intact disks. | Runs 4, 7, 8 | [Broken for pools; the manual has a procedure now](../bugs/lost-batches-outlast-accepted-loss.md) |
+| Recovery | `--accept-data-loss` resumes a network without a quorum of intact disks. | Runs 4, 7, 8 | [Broken for pools; the manual has a procedure now](../bugs/five-lost-disks.md#lost-batches-of-pools) |
 
 ## Method
 
