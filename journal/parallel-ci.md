@@ -48,3 +48,10 @@ rounds of 4 s, in a shard that ran several networks on four cores. Alone on four
 On two cores beside four busy loops, the test passes with both builds, but a round there takes about as long as its 4 s. The slowest round took 7.9, 13.1 and 15.0 s,
 against 4.8, 4.9, 6.9 and 7.4 s with 0.4.0. Rounds without a restart take the same time in both, so we suspect the rebuilt schedule's waits after one. That is not diagnosed.
 `opstest` now has four shards in place of two, and the test is unchanged.
+
+## A failure beside other clusters
+
+On an otherwise idle machine, the whole run takes about 480 s. `TestResourcesStayLevel` passed in two whole runs, and failed in a third, during which other networks
+ran at idle priority and raised the load average to 540. Its empty rounds of 0.5 s then stayed about eight rounds behind, and their state kept the heap 1.4 MB above the
+baseline, with a limit of 1 MiB. The retained heap had not grown, so this was no leak. We suspect the shared disk, since idle priority does not apply to syncs, but did not
+measure it. The test is unchanged.
