@@ -30,6 +30,7 @@ type Locator struct {
 	lastRemoteLabel uint64
 	// publishedRound is the first label that an unpublished round can take.
 	publishedRound uint64
+	hasWindow      bool // SetWindow has been called.
 	layout         *pool.Layout
 	holders        map[Key]Holders // In layout.
 	// missing has the batches of remote, from publishedRound on, without a holder. It is nil until the workers have listed theirs.
@@ -65,6 +66,7 @@ func (l *Locator) RemoveBatch(tip roundrecord.Tip) {
 func (l *Locator) SetWindow(window intake.Window) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
+	l.hasWindow = true
 	if window.PublishedRound == l.publishedRound {
 		return
 	}
@@ -199,7 +201,9 @@ func (l *Locator) planRepairs(layout *pool.Layout) []repairPlan {
 	}
 	plans := make([]repairPlan, len(layout.Workers))
 	l.missing = map[roundrecord.Tip]struct{}{}
+	hasHeader := make(map[Key]bool, len(l.remote))
 	for tip, key := range l.remote {
+		hasHeader[key] = true
 		holders := uint64(l.holders[key])
 		if key.Label < l.publishedRound {
 			continue
@@ -209,11 +213,17 @@ func (l *Locator) planRepairs(layout *pool.Layout) []repairPlan {
 		}
 		// The first and the last holder share the work.
 		plan := &plans[[]int{bits.TrailingZeros64(holders), bits.Len64(holders) - 1}[key.BodyHash[0]%2]]
-		if bits.OnesCount64(holders) == 1 && len(plans) > 1 {
-			plan.copied = append(plan.copied, key)
-		}
 		if key.Label > l.publishedRound {
 			plan.refilled = append(plan.refilled, key)
+		}
+	}
+	for key, holders := range l.holders {
+		// The header of a batch of the previous layout may still await its sync. Before the first
+		// window there is no such batch, and a body without a header may be about to be deleted.
+		isNeeded := key.Label >= l.publishedRound && (hasHeader[key] || l.hasWindow)
+		if isNeeded && bits.OnesCount64(uint64(holders)) == 1 && len(plans) > 1 {
+			plan := &plans[bits.TrailingZeros64(uint64(holders))]
+			plan.copied = append(plan.copied, key)
 		}
 	}
 	for _, plan := range plans {
