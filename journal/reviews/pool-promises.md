@@ -63,15 +63,14 @@ have lost different ranges. A pool of four has four disks that can each cause it
 
 | Rule | Finding |
 |---|---|
-| Both holders sync before `BatchVerified`. | Kept: `StoreBodies` precedes the report and the request for a header. A batch that is reported just after a new layout's listing can stay with one holder until the next layout. |
+| Both holders sync before `BatchVerified`. | Kept: `StoreBodies` precedes the report and the request for a header. A batch that was reported just after a new layout's listing could [stay with one holder](../bugs/late-header-keeps-one-holder.md), which is fixed. |
 | A signed header is synced before a worker sees it. | Kept: the signature waits for the batch's `SendBatches` job. |
 | No ack, close, seal or vote without a holder | Kept from the tick after a layout ends. The 5 s before a silent worker is detected are like a crash just after signing. |
 | Lost data is recorded before a header is forgotten. | No header is forgotten. That caused the halt above. |
 | Copies are deleted only with their label. | Kept: `DeleteLabelsBelow` is the only deletion, and follows the published round. |
 | Cover never comes from header counts or a failed lookup. | Kept: it counts the coordinator's distinct IDs, and a failed subtraction is repeated. |
 
-One side effect remains. `SetAbstaining` deletes the record by which a restarted operator continues its lane, and a pool with batches on its workers abstains at every start. After 24 restarts within one label it therefore keeps opening
-lanes, and relies on the path for lost data. That was read, and not run.
+Reading also found that a pool [deleted the record by which it continues its lane](../bugs/pool-restart-deletes-lane-record.md) at every start. That is fixed. Unit tests confirmed both findings; the runs above precede both fixes.
 
 ## Not tested
 

@@ -31,6 +31,7 @@ type Machine struct {
 	audits            map[uint64]auditRecord
 	interruptedAudits map[uint64]AuditLabel
 	isAbstaining      bool
+	hasLostData       bool // The argument of SetAbstaining.
 	bodyRequestCount  int
 
 	sealedRound uint64 // The last round that this process has sealed.
@@ -184,13 +185,13 @@ func (m *Machine) storeHeader(stored *batch) {
 	m.env.Put(formatKey(headerPrefix, stored.tip), stored.headerRecord)
 }
 
-// SetAbstaining stops or resumes all acks. An operator that abstains signs no close, so
-// peers would not wait for the batches that it acks.
-func (m *Machine) SetAbstaining(isAbstaining bool) {
-	if isAbstaining && !m.isAbstaining {
+// SetAbstaining stops all acks while hasLostData or lacksBodies is set. An operator that abstains signs no close, so
+// peers would not wait for the batches that it acks. lacksBodies alone keeps the lanes, since no header is lost.
+func (m *Machine) SetAbstaining(hasLostData, lacksBodies bool) {
+	if hasLostData && !m.hasLostData {
 		m.env.DeletePrefix(lanePrefix) // The lost data may have held later batches of those lanes.
 	}
-	m.isAbstaining = isAbstaining
+	m.hasLostData, m.isAbstaining = hasLostData, hasLostData || lacksBodies
 }
 
 // GetTips returns the sorted tips of the endorsed batches of label.

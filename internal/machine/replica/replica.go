@@ -269,7 +269,7 @@ func (r *Replica) TakeEffects() machine.Effects {
 // advance passes on whatever the last step has changed in one machine to the others.
 func (r *Replica) advance() {
 	r.followPublisher()
-	r.intake.SetAbstaining(r.recovery.GetAbstentionRound() > 0 || r.lacksBodies)
+	r.intake.SetAbstaining(r.recovery.GetAbstentionRound() > 0, r.lacksBodies)
 	r.followRecovery()
 	r.checkForks()
 	r.adoptDecisions()

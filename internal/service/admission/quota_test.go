@@ -38,7 +38,12 @@ func TestEntryGivesReceiptsAfterMoreRestartsThanItsTipQuota(t *testing.T) {
 		}
 		previous = header
 	}
-	if header := restartAndSubmit(func(m *intake.Machine) { m.SetAbstaining(true); m.SetAbstaining(false) }); header.Lane == previous.Lane {
+	header := restartAndSubmit(func(m *intake.Machine) { m.SetAbstaining(false, true); m.SetAbstaining(false, false) })
+	if !header.IsChildOf(previous) {
+		t.Error("the lane was not continued after an abstention for missing bodies")
+	}
+	header = restartAndSubmit(func(m *intake.Machine) { m.SetAbstaining(true, false); m.SetAbstaining(false, false) })
+	if header.Lane == previous.Lane {
 		t.Error("the lane was continued after a loss of data")
 	}
 }
