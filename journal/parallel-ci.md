@@ -46,7 +46,7 @@ like a key, and the sort's sample put a small round's coordinator at 101.5 LAN b
 rounds of 4 s, in a shard that ran several networks on four cores. Alone on four cores it takes 29 s.
 
 On two cores beside four busy loops, the test passes with both builds, but a round there takes about as long as its 4 s. The slowest round took 7.9, 13.1 and 15.0 s,
-against 4.8, 4.9, 6.9 and 7.4 s with 0.4.0. Rounds without a restart take the same time in both, so we suspect the rebuilt schedule's waits after one. That is not diagnosed.
+against 4.8, 4.9, 6.9 and 7.4 s with 0.4.0. Rounds without a restart take the same time in both, so we suspected the rebuilt schedule's waits after one. [The simulator does not confirm that](#restarts-on-starved-cores).
 `opstest` now has four shards in place of two, and the test is unchanged.
 
 ## A failure beside other clusters
@@ -55,3 +55,33 @@ On an otherwise idle machine, the whole run takes about 480 s. `TestResourcesSta
 ran at idle priority and raised the load average to 540. Its empty rounds of 0.5 s then stayed about eight rounds behind, and their state kept the heap 1.4 MB above the
 baseline, with a limit of 1 MiB. The retained heap had not grown, so this was no leak. We suspect the shared disk, since idle priority does not apply to syncs, but did not
 measure it. The test is unchanged.
+
+## Restarts on starved cores
+
+**The simulator shows no difference.** Both schedules ran six rounds of 4 s with 60 rows. From the second round on, one operator crashed in each, 0.2 to 2.2 s after the cutoff.
+The table has the slowest round of each run. With 0.004 cores, the rounds fall behind even without a restart.
+
+| Cores per operator | Downtime | Seeds | 0.4.0 | This schedule |
+|---|---|---|---|---|
+| 0.02 | No restart | 3 | 0.91 to 0.95 s | 0.91 to 0.95 s |
+| 0.02 | 0.5 s | 3 | 0.93 to 1.59 s | 0.93 to 1.57 s |
+| 0.02 | 3 s | 3 | 0.91 to 2.51 s | 0.93 to 2.52 s |
+| 0.004 | No restart | 8 | 9.8 to 11.6 s | The same |
+| 0.004 | 0.5 s | 8 | 10.0 to 19.9 s | The same, within 0.02 s for each seed |
+| 0.004 | 3 s | 8 | 11.4 to 26.4 s | The same, within 0.14 s for each seed |
+
+The last rows also show that the slowest round is a noisy measure near saturation. Each delay carries into the later rounds, and the seed alone changes the result by a factor of two.
+The model has no shared cores, no graceful shutdown and no cost of starting a process, and it ran with the default message delay in place of 250 ms.
+
+**Real processes do differ when starved.** Each pair below ran the test with both builds at the same time, at idle priority.
+
+| Cores | Pairs | Measure | 0.4.0 | This build |
+|---|---|---|---|---|
+| Enough | 3 | Slowest round | 1.4, 2.4, 1.4 s | 1.4, 1.7, 1.4 s |
+| Enough | 3 | CPU seconds, with linking the binary | 79.0, 59.0, 56.6 | 83.7, 60.5, 55.6 |
+| Two for both networks | 6 | Round 8, from its cutoff | 26, 30, 38, 29, 51, 59 s | 58, 55, 45, 71, 84, 75 s |
+| Two for both networks | 6 | Rounds published when we stopped them, after 2.5 minutes | 12, 13, 11, 11, 12, 12 | 11, 12, 10, 9, 9, 12 |
+
+The last two rows are far past saturation, and began beside a whole CI run. They were the other networks of the previous section. Both builds fell ever further behind,
+but this one published about a tenth fewer rounds. The cause is not found, and no code has changed. The next step is to compare traces and CPU profiles of
+starved operators, since the schedule's waits are equal in the model.

@@ -19,6 +19,15 @@ A chain needs five processes that last from their shuffles to their proofs, abou
 Choosing the five youngest processes might finish the slowest of these rotations. It was not tried: it helps only if the oldest process restarts next, and a liar could claim any age.
 
 One plan with a restart every 1.76 s misses the limit [with 13 of 24 seeds](../reviews/schedule.md), and did so with 2 in release 0.4.0. Of 20 similar plans, 3 and 6 miss it.
+That difference depends on the exact interval. The table has the misses in 24 seeds of that plan, with each operator down for the interval less 0.5 s.
+
+| Interval between restarts | 1.6 s | 1.7 s | 1.764 s | 1.83 s | 1.9 s | 2.0 s | Total |
+|---|---|---|---|---|---|---|---|
+| 0.4.0 | 6 | 1 | 2 | 6 | 0 | 5 | 20 |
+| The rebuilt schedule | 5 | 0 | 13 | 8 | 0 | 0 | 26 |
+
+Without the interval that was chosen for its failure, the totals are 18 and 13. So each schedule has intervals at which its epochs synchronize with the restarts.
+At 1.83 s, the rebuilt schedule either publishes within 19 s or not within 180 s. A random part in the waits of later epochs might end such a cycle. It was not tried.
 
 No protocol can fix every such schedule: one that restarts an operator whenever it begins a shuffle has one fault at a time, and allows no shuffle.
 `TestRestartsInTurnMeetTheDeadline` does that to the proofs, and is expected to fail.
