@@ -66,6 +66,7 @@ func (n *node) startPool() error {
 	})
 	if err == nil {
 		n.closers.add(n.pool.Close)
+		n.closers.add(n.mixer.CancelJobs)
 		n.reporter.workers.pool.Store(n.pool)
 	}
 	return err

@@ -93,6 +93,10 @@ func (m *Mixer) SetLayout(layout *pool.Layout) {
 	m.startPrecompute()
 }
 
+// CancelJobs ends all running and later jobs without a result. A shutdown calls it before
+// the layout ends, so that no job reports its files as lost.
+func (m *Mixer) CancelJobs() { m.cancel() }
+
 // Close cancels all jobs and waits for them.
 func (m *Mixer) Close() {
 	m.cancel()
