@@ -101,3 +101,4 @@ That build also has every other change since the release, and the noise exceeds 
 - The link scheduler does not see the backlog of batches that go to workers. Only the lane's wait for acks then makes an entry refuse.
 - If a worker fails between a header's sync and its broadcast, peers fetch that batch, which stalls the lane for up to a second. The second holder does not send it.
 - Workers serve no TLS, and do not reduce their threads under thousands of requests as the coordinator does.
+- The coordinator misses the goal of 100 LAN bytes a row when the load crosses a cutoff. With 24,000 rows, three operators and two workers at the measured one, it moved 76.5 bytes a row for a load inside one round, 106 for a load that crossed a cutoff, and 185.9 once on busy cores. The excess is mostly bytes that the coordinator sends. The guess is that bodies pass through it around the cutoff; the path is not identified. The test measures only a load inside one round.
