@@ -117,3 +117,9 @@ The others moved 100 to 650. We infer that the generators' downloads caused that
 4. **750,000 rows** spend over half of the round waiting: 4.5 s in the cascade, and 3.4 s from the fifth gate to the sorted outputs. We did not separate the stolen time from cold connections there.
 5. **Single requests.** One busy entry had a worker with half of its time stolen. The workers of the other were saturated: about 43% user time, 28% system time, and up to 22% stolen. In a profile of one, the weighted sum
    took 21% of the process's time and precomputed pads 8%, both at background priority. Verifying submissions took 18%, and HTTP 12%.
+
+## The third question
+
+A hop's first column takes 1.2 s, and a slow worker's hop three times as long as its arithmetic explains. Is that the link scheduler, the exchange, or
+background work that the nice values fail to hold back? And why does combining take 2.3 s for 0.6 s of arithmetic? On one machine all nine operators share the cores, which hides each
+of these. Nine operators with two 8-core workers and 3,000,000 rows give each worker the rows of R4, on half the machines.
