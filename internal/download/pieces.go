@@ -7,12 +7,10 @@ import (
 	"io"
 	"net/http"
 	"sync"
-	"sync/atomic"
-
-	"golang.org/x/sync/errgroup"
 
 	"petrel.example/petrel/internal/crypto/contenthash"
 	"petrel.example/petrel/internal/fetch"
+	"petrel.example/petrel/internal/platform/resumable"
 	"petrel.example/petrel/internal/roundrecord"
 	"petrel.example/petrel/protocol"
 )
@@ -54,32 +52,6 @@ type Source struct {
 
 var pieceBuffers = sync.Pool{New: func() any { return new(bytes.Buffer) }}
 
-// pieceTask is a piece that has not been saved yet.
-type pieceTask struct {
-	Piece
-	file         *File
-	arrival      chan struct{} // Closed once the piece is readable.
-	missingBytes *atomic.Int64 // Of the file.
-}
-
-// taskQueue holds the tasks that have not started, in the order of their first use.
-type taskQueue struct {
-	mutex sync.Mutex
-	tasks []pieceTask
-}
-
-// takeTask removes the first or the last task. It returns nil if none is left.
-func (q *taskQueue) takeTask(isLast bool) (task *pieceTask) {
-	q.mutex.Lock()
-	defer q.mutex.Unlock()
-	if count := len(q.tasks); count > 0 && isLast {
-		task, q.tasks = &q.tasks[count-1], q.tasks[:count-1]
-	} else if count > 0 {
-		task, q.tasks = &q.tasks[0], q.tasks[1:]
-	}
-	return task
-}
-
 // StartPieces adds a file for each of entries, and fills them in the background with one
 // request at a time to each of sources. A read of a file waits for its bytes.
 //
@@ -88,95 +60,71 @@ func (q *taskQueue) takeTask(isLast bool) (task *pieceTask) {
 func (s *Set) StartPieces(
 	ctx context.Context, entries []protocol.ManifestEntry, sources []Source, reportFile func(protocol.ManifestEntry),
 ) (wait func() error, err error) {
-	group, ctx := errgroup.WithContext(ctx)
 	chunkCount := contenthash.CountChunks(protocol.Manifest{Files: entries}.SumFileSizes())
-	pieceSize := contenthash.ChunkSize * int64(min(max(chunkCount/targetPieceCount, minPieceChunkCount),
-		maxPieceChunkCount))
-	var tasks []pieceTask
+	pieceChunkCount := min(max(chunkCount/targetPieceCount, minPieceChunkCount), maxPieceChunkCount)
+	ctx, cancel := context.WithCancelCause(ctx)
+	var files []*File
+	var download resumable.Download
 	for _, entry := range roundrecord.SortFilesByFirstUse(entries) {
-		fileTasks, err := s.addEmptyFile(ctx, entry, pieceSize)
+		pieces := resumable.NewFile(entry.Size, contenthash.ChunkSize*int64(pieceChunkCount))
+		file, err := s.addEmptyFile(ctx, entry, pieces)
 		if err != nil {
-			group.Wait()
+			cancel(err)
 			return nil, err
 		}
-		tasks = append(tasks, fileTasks...)
+		files, download.Files = append(files, file), append(download.Files, pieces)
 	}
-	queue := &taskQueue{tasks: tasks}
+	idleSources := make(chan Source, len(sources))
 	for _, source := range sources {
-		group.Go(func() error {
-			for task := queue.takeTask(source.IsDistant); task != nil; task = queue.takeTask(source.IsDistant) {
-				if err := s.savePiece(ctx, *task, source, reportFile); err != nil {
-					return fmt.Errorf("%s: %w", task.Entry.Name, err)
-				}
-			}
-			return nil
-		})
+		idleSources <- source
 	}
-	return group.Wait, nil
+	download.AcquireSlot = func(ctx context.Context, _ resumable.Piece) (resumable.Slot, error) {
+		source := <-idleSources // A cancelled request returns its source at once.
+		storePiece := func(ctx context.Context, piece resumable.Piece) error {
+			defer func() { idleSources <- source }()
+			return s.savePiece(ctx, files[piece.FileIndex], piece, source)
+		}
+		return resumable.Slot{StorePiece: storePiece, TakesLastPiece: source.IsDistant}, context.Cause(ctx)
+	}
+	download.FinishFile = func(fileIndex int) error {
+		file := files[fileIndex]
+		if err := s.finishFile(file); err != nil {
+			return fmt.Errorf("%s: %w", file.Entry.Name, err)
+		}
+		reportFile(file.Entry)
+		return nil
+	}
+	result := make(chan error, 1)
+	go func() {
+		err := download.Run(ctx)
+		cancel(err)
+		result <- err
+	}()
+	return func() error { return <-result }, nil
 }
 
-// addEmptyFile returns the tasks that fill the file of entry. Its reads wait for them until ctx is done.
-func (s *Set) addEmptyFile(
-	ctx context.Context, entry protocol.ManifestEntry, pieceSize int64,
-) (tasks []pieceTask, err error) {
+// addEmptyFile adds the file of entry. Its reads wait for pieces until ctx is done.
+func (s *Set) addEmptyFile(ctx context.Context, entry protocol.ManifestEntry, pieces *resumable.File) (*File, error) {
 	file, err := s.CreateFile(entry)
 	if err != nil {
 		return nil, err
 	}
-	missingBytes := new(atomic.Int64)
-	missingBytes.Store(entry.Size)
-	for offset := int64(0); offset == 0 || offset < entry.Size; offset += pieceSize {
-		tasks = append(tasks, pieceTask{Piece{entry, offset, min(pieceSize, entry.Size-offset)}, file,
-			make(chan struct{}), missingBytes})
-	}
-	file.waitForRange = func(offset int64, size int) error {
-		for index := offset / pieceSize; index*pieceSize < min(offset+int64(size), entry.Size); index++ {
-			if err := tasks[index].waitForArrival(ctx); err != nil {
-				return err
-			}
-		}
-		return nil
-	}
+	file.waitForRange = func(offset int64, size int) error { return pieces.WaitForRange(ctx, offset, int64(size)) }
 	s.AddFile(file)
-	return tasks, s.MarkLocalFailure(file.Storage.Truncate(entry.Size))
+	return file, s.MarkLocalFailure(file.Storage.Truncate(entry.Size))
 }
 
-// waitForArrival returns nil for a piece that has arrived, also if ctx is done.
-func (t pieceTask) waitForArrival(ctx context.Context) error {
-	select {
-	case <-t.arrival:
-	case <-ctx.Done():
+func (s *Set) savePiece(ctx context.Context, file *File, piece resumable.Piece, source Source) error {
+	buffer, err := source.ReadPiece(ctx, Piece{file.Entry, piece.Offset, piece.Size})
+	if err == nil {
+		defer pieceBuffers.Put(buffer)
+		_, err = file.Storage.WriteAt(buffer.Bytes(), piece.Offset)
+		err = s.MarkLocalFailure(err)
 	}
-	select {
-	case <-t.arrival:
-		return nil
-	default:
-		return context.Cause(ctx)
-	}
-}
-
-func (s *Set) savePiece(
-	ctx context.Context, task pieceTask, source Source, reportFile func(protocol.ManifestEntry),
-) error {
-	if err := ctx.Err(); err != nil {
-		return err
-	}
-	buffer, err := source.ReadPiece(ctx, task.Piece)
 	if err != nil {
-		return err
+		return fmt.Errorf("%s: %w", file.Entry.Name, err)
 	}
-	defer pieceBuffers.Put(buffer)
-	if _, err := task.file.Storage.WriteAt(buffer.Bytes(), task.Offset); err != nil {
-		return s.MarkLocalFailure(err)
-	}
-	close(task.arrival)
-	if task.missingBytes.Add(-task.Size) > 0 {
-		return nil
-	}
-	if err = s.finishFile(task.file); err == nil {
-		reportFile(task.Entry)
-	}
-	return err
+	return nil
 }
 
 // CollectBytes returns a buffer with the bytes that writeContent writes, if they have the size of p.

@@ -29,13 +29,20 @@ func expectContent(t *testing.T, file *File, expected []byte) {
 	}
 }
 
+// locatePart returns one of partCount extents of whole pieces that tile size bytes. It may be empty.
+func locatePart(size int64, index, partCount int) extent.Extent {
+	pieceCount := (size + pieceSize - 1) / pieceSize
+	getStart := func(index int) int64 { return min(pieceCount*int64(index)/int64(partCount)*pieceSize, size) }
+	return extent.Extent{Start: getStart(index), End: getStart(index + 1)}
+}
+
 func TestPartsAreRelayedAndJoined(t *testing.T) {
 	const partCount = 4
 	for _, size := range []int64{1, 2 * pieceSize, 13*pieceSize + 5} {
 		data, origin, file := drawBytes(int(size)), newStore(t), newStore(t).openWholeInMemory(testName, size)
 		origin.openWhole(testName, size).Write(data)
 		for _, index := range []int{2, 0, 3, 1} {
-			relay, part := newStore(t), extent.Set(nil).Add(LocatePart(size, index, partCount))
+			relay, part := newStore(t), extent.Set(nil).Add(locatePart(size, index, partCount))
 			relayed := relay.openWhole(testName, size)
 			err := errors.Join(
 				relayed.Download(t.Context(), newSource(t, origin, 3), part),

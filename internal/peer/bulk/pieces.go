@@ -32,13 +32,6 @@ const (
 
 var runBuffers = sync.Pool{New: func() any { return new([maxRunSize]byte) }}
 
-// LocatePart returns one of partCount extents of whole pieces that tile size bytes. It may be empty.
-func LocatePart(size int64, index, partCount int) extent.Extent {
-	pieceCount := (size + pieceSize - 1) / pieceSize
-	getStart := func(index int) int64 { return min(pieceCount*int64(index)/int64(partCount)*pieceSize, size) }
-	return extent.Extent{Start: getStart(index), End: getStart(index + 1)}
-}
-
 // pieceList numbers the pieces of extents, which it splits at the multiples of pieceSize.
 type pieceList struct {
 	extents extent.Set

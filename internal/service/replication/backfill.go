@@ -137,7 +137,7 @@ func (s source) downloadTranscript(inputCount int, target *staging) error {
 		file := target.openFile(entry)
 		downloads.Go(func() error {
 			if s.config.Archive.CopyFile(s.round, entry, target.directory) == nil {
-				clear(file.isPartHeld)
+				file.parts.DiscardPieces()
 				return nil
 			}
 			return download{s, s.transcriptWindow, s.waitUntilIdle}.completeFile(ctx, file, func(path string) error { return archive.CheckFile(path, entry) })

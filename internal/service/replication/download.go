@@ -1,19 +1,16 @@
 package replication
 
 import (
-	"cmp"
 	"context"
 	"math/rand/v2"
 	"os"
-	"slices"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"petrel.example/petrel/internal/peer/bulk"
 	"petrel.example/petrel/internal/peer/link"
 	"petrel.example/petrel/internal/platform/durable"
 	"petrel.example/petrel/internal/platform/extent"
+	"petrel.example/petrel/internal/platform/resumable"
 )
 
 // partSize is the most that one request covers, and so the most that its failure loses.
@@ -31,10 +28,10 @@ type download struct {
 // rejects a file with parts from earlier sources, this source gets one try alone.
 func (d download) completeFile(ctx context.Context, file *stagedFile, accept func(path string) error) error {
 	if d.minRate > 0 {
-		clear(file.isPartHeld)
+		file.parts.DiscardPieces()
 	}
 	for {
-		isResumed := slices.Contains(file.isPartHeld, true)
+		isResumed := file.parts.HasPieces()
 		if !isResumed {
 			// The name may be a link to an archived file, which must not be written.
 			if err := os.RemoveAll(file.path); err != nil {
@@ -48,7 +45,8 @@ func (d download) completeFile(ctx context.Context, file *stagedFile, accept fun
 		if err == nil || durable.IsLocalFailure(err) {
 			return err
 		}
-		if clear(file.isPartHeld); !isResumed {
+		file.parts.DiscardPieces()
+		if !isResumed {
 			return err
 		}
 	}
@@ -61,42 +59,41 @@ func (d download) downloadParts(ctx context.Context, file *stagedFile) error {
 		return err
 	}
 	defer handle.Close()
-	target, partCount := bulk.WrapFile(handle, file.Size), len(file.isPartHeld)
+	target, startedAt := bulk.WrapFile(handle, file.Size), time.Now()
 	target.DisableEarlyHashing()
-	requests, ctx := errgroup.WithContext(ctx)
-	startedAt := time.Now()
-	for index, isHeld := range file.isPartHeld {
-		if isHeld {
-			continue
-		}
+	acquireSlot := func(ctx context.Context, next resumable.Piece) (resumable.Slot, error) {
 		d.waitForTurn()
-		part := bulk.LocatePart(file.Size, index, partCount)
-		var release func(isComplete bool)
-		if release, err = d.window.Acquire(ctx, part.GetSize()); err != nil {
-			break
+		release, err := d.window.Acquire(ctx, next.Size)
+		if err != nil {
+			return resumable.Slot{}, err
 		}
 		// On a slow local link, no other source would be faster.
-		if !d.window.HasFilledLink() && d.minRate*(time.Since(startedAt)-d.requestTimeout).Seconds() > float64(part.Start) {
+		requiredSize := d.minRate * (time.Since(startedAt) - d.requestTimeout).Seconds()
+		if !d.window.HasFilledLink() && requiredSize > float64(next.Offset) {
 			release(false)
-			err = errSlowPeer
-			break
+			return resumable.Slot{}, errSlowPeer
 		}
-		connection := bulk.ConnectionRange{First: bulk.CatchUpConnections.First + rand.N(bulk.CatchUpConnections.Count), Count: 1}
-		requests.Go(func() error {
-			err := d.runRequest(ctx, func(ctx context.Context) error {
-				source := bulk.Source{Client: d.config.Client, Peer: d.peer, Path: d.formatPath(file.Name), Connections: connection}
-				return target.Download(ctx, source, extent.NewSet(part.Start, part.End))
-			})
-			file.isPartHeld[index] = err == nil
+		return resumable.Slot{StorePiece: func(ctx context.Context, part resumable.Piece) error {
+			err := d.requestPart(ctx, file.Name, target, part)
 			release(err == nil)
 			return err
-		})
+		}}, nil
 	}
-	if err := cmp.Or(requests.Wait(), err); err != nil {
+	attempt := resumable.Download{Files: []*resumable.File{file.parts}, AcquireSlot: acquireSlot}
+	if err := attempt.Run(ctx); err != nil {
 		return err
 	}
 	if err = handle.Sync(); err != nil {
-		clear(file.isPartHeld) // A second sync can succeed although the data is gone.
+		file.parts.DiscardPieces() // A second sync can succeed although the data is gone.
 	}
 	return err
+}
+
+func (d download) requestPart(ctx context.Context, name string, target *bulk.File, part resumable.Piece) error {
+	connection := bulk.CatchUpConnections.First + rand.N(bulk.CatchUpConnections.Count)
+	source := bulk.Source{Client: d.config.Client, Peer: d.peer, Path: d.formatPath(name),
+		Connections: bulk.ConnectionRange{First: connection, Count: 1}}
+	return d.runRequest(ctx, func(ctx context.Context) error {
+		return target.Download(ctx, source, extent.NewSet(part.Offset, part.Offset+part.Size))
+	})
 }

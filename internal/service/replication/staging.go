@@ -9,6 +9,7 @@ import (
 	"slices"
 
 	"petrel.example/petrel/internal/platform/durable"
+	"petrel.example/petrel/internal/platform/resumable"
 	"petrel.example/petrel/protocol"
 )
 
@@ -31,14 +32,15 @@ type staging struct {
 // stagedFile is a file that is downloaded in parts.
 type stagedFile struct {
 	protocol.ManifestEntry
-	path       string
-	isPartHeld []bool
+	path  string
+	parts *resumable.File
 }
 
 // openFile returns the state of the file of entry. It forgets the parts of another file with that name.
 func (s *staging) openFile(entry protocol.ManifestEntry) *stagedFile {
 	if file := s.files[entry.Name]; file == nil || file.ManifestEntry != entry {
-		s.files[entry.Name] = &stagedFile{entry, filepath.Join(s.directory, entry.Name), make([]bool, (entry.Size+partSize-1)/partSize)}
+		s.files[entry.Name] = &stagedFile{entry, filepath.Join(s.directory, entry.Name),
+			resumable.NewFile(entry.Size, partSize)}
 	}
 	return s.files[entry.Name]
 }
