@@ -37,7 +37,8 @@ func (h BatchHeader) Statement() Statement {
 	return Statement{Type: TypeBatch, Round: h.Label, Digest: h.Hash()}
 }
 
-// AckStatement returns what an operator signs once it holds the batch.
+// AckStatement returns what an operator signs once it holds the batch. With a supermajority
+// quorum, the signer sets Slot to its target round minus the label.
 func (h BatchHeader) AckStatement() Statement {
 	return Statement{Type: TypeAck, Round: h.Label, Digest: h.Hash()}
 }

@@ -1,6 +1,7 @@
 package protocol
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -32,6 +33,8 @@ type Parameters struct {
 	OpenAdmission bool
 	// Predecessor is the ID of the network that this one succeeds, or zero.
 	Predecessor Hash
+	// Threshold is the size of a quorum, or 0 for a majority. See ValidateThreshold.
+	Threshold int
 }
 
 // NewDefaultParameters returns the defaults. The caller sets GenesisTime and Issuers.
@@ -75,8 +78,8 @@ type NetworkProposal struct {
 // OperatorCount returns the size of the roster.
 func (p *NetworkProposal) OperatorCount() int { return len(p.Operators) }
 
-// Quorum returns the size of a majority, which is also the decryption threshold.
-func (p *NetworkProposal) Quorum() int { return ComputeQuorum(len(p.Operators)) }
+// Quorum implements QuorumSystem.
+func (p *NetworkProposal) Quorum() int { return cmp.Or(p.Threshold, ComputeMajority(len(p.Operators))) }
 
 // FindOperator returns the roster index of the operator with identityKey.
 func (p *NetworkProposal) FindOperator(identityKey PublicKey) (index int, isFound bool) {
@@ -96,6 +99,9 @@ func (p *NetworkProposal) RosterHash() Hash {
 	e = e.AppendBool(p.OpenAdmission).Append32(p.Predecessor).AppendInt(len(p.Operators))
 	for _, operator := range p.Operators {
 		e = e.AppendString(operator.Name).Append32(operator.IdentityKey).Append32(operator.ShareKey)
+	}
+	if IsSupermajority(p) {
+		e = e.AppendString("threshold").AppendInt(p.Threshold)
 	}
 	return e.Sum()
 }

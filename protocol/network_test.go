@@ -34,12 +34,14 @@ func splitMembers(text []byte) (members networkMembers) {
 }
 
 func TestNetworkVectors(t *testing.T) {
-	vectorfile.RunCases(t, "networks.json", addNetworkCases, func(file *networkVectors, replacements networkMembers) (bool, error) {
-		members := splitMembers(file.NetworkFile)
-		maps.Copy(members, replacements)
-		_, err := protocol.ParseNetwork(cryptotest.Must(json.Marshal(members)))
-		return err == nil, err
-	})
+	vectorfile.RunCases(t, "networks.json", addNetworkCases, evaluateNetwork)
+}
+
+func evaluateNetwork(file *networkVectors, replacements networkMembers) (bool, error) {
+	members := splitMembers(file.NetworkFile)
+	maps.Copy(members, replacements)
+	_, err := protocol.ParseNetwork(cryptotest.Must(json.Marshal(members)))
+	return err == nil, err
 }
 
 func addNetworkCases(network *testnet.Network, file *networkVectors) {

@@ -92,6 +92,9 @@ func (p *NetworkProposal) Validate() error {
 	if len(p.Operators) < MinOperatorCount || len(p.Operators) > MaxOperatorCount {
 		return canonical.NewMalformedError("roster: %d operators, expected %d to %d", len(p.Operators), MinOperatorCount, MaxOperatorCount)
 	}
+	if err := ValidateThreshold(p.Quorum(), len(p.Operators)); err != nil {
+		return err
+	}
 	for i, operator := range p.Operators {
 		if operator.Index != i+1 {
 			return canonical.NewMalformedError("roster: entry %d has index %d", i+1, operator.Index)

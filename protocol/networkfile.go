@@ -108,6 +108,9 @@ func decodeNetwork(text []byte) (*Network, error) {
 	if err != nil {
 		return nil, err
 	}
+	if document.Threshold != network.Quorum() {
+		network.Threshold = document.Threshold
+	}
 	if err := network.Validate(); err != nil {
 		return nil, err
 	}

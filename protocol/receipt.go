@@ -29,5 +29,5 @@ func (r Receipt) Verify(verifier Verifier) error {
 	if err := (InputLeaf{r.Index, r.SubmissionID, r.Path}).VerifyPath(r.Batch.Count, r.Batch.Root); err != nil {
 		return err
 	}
-	return VerifyQuorum(verifier, r.Batch.AckStatement(), r.Signatures)
+	return VerifyAcks(verifier, r.Batch.AckStatement(), r.Signatures)
 }

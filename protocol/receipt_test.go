@@ -16,10 +16,12 @@ import (
 type receiptVectors = vectorfile.File[protocol.Receipt, bool]
 
 func TestReceiptVectors(t *testing.T) {
-	vectorfile.RunCases(t, "receipts.json", addReceiptCases, func(file *receiptVectors, receipt protocol.Receipt) (bool, error) {
-		err := receipt.Verify(file.Network)
-		return err == nil, err
-	})
+	vectorfile.RunCases(t, "receipts.json", addReceiptCases, evaluateReceipt)
+}
+
+func evaluateReceipt(file *receiptVectors, receipt protocol.Receipt) (bool, error) {
+	err := receipt.Verify(file.Network)
+	return err == nil, err
 }
 
 func addReceiptCases(network *testnet.Network, file *receiptVectors) {

@@ -21,10 +21,6 @@ var (
 // ErrMalformed marks a value that breaks a rule of its format.
 var ErrMalformed = canonical.ErrMalformed
 
-// ComputeQuorum returns the size of a majority of operatorCount operators. It
-// is also the decryption threshold and the minimum number of shuffles.
-func ComputeQuorum(operatorCount int) int { return operatorCount/2 + 1 }
-
 // EncodeMessage returns the bytes that operator signs for s.
 func (s Statement) EncodeMessage(networkID Hash, operator int) []byte {
 	return canonical.NewEncoder("petrel/v1/statement").Append32(networkID).AppendInt(operator).
@@ -39,39 +35,6 @@ func (n *Network) Verify(statement Statement, signature Signature) error {
 	key := n.Operators[signature.Operator-1].IdentityKey
 	if !ed25519consensus.Verify(key[:], statement.EncodeMessage(n.ID, signature.Operator), signature.Bytes[:]) {
 		return fmt.Errorf("%w of operator %d", ErrInvalidSignature, signature.Operator)
-	}
-	return nil
-}
-
-// CheckSigners checks that signatures names a quorum or more of distinct operators
-// of a roster of operatorCount. It verifies none of them.
-func CheckSigners(operatorCount int, signatures []Signature) error {
-	if quorum := ComputeQuorum(operatorCount); len(signatures) < quorum {
-		return fmt.Errorf("%w: %d, expected at least %d", ErrNoQuorum, len(signatures), quorum)
-	}
-	var signerMask uint64
-	for _, signature := range signatures {
-		if signature.Operator < 1 || signature.Operator > operatorCount {
-			return fmt.Errorf("%w: index %d", ErrUnknownOperator, signature.Operator)
-		}
-		if signerMask&(1<<signature.Operator) != 0 {
-			return fmt.Errorf("%w: operator %d", ErrRepeatedSigner, signature.Operator)
-		}
-		signerMask |= 1 << signature.Operator
-	}
-	return nil
-}
-
-// VerifyQuorum checks that signatures, in any order, are by a quorum or more of
-// distinct operators and that every one of them is valid for statement.
-func VerifyQuorum(verifier Verifier, statement Statement, signatures []Signature) error {
-	if err := CheckSigners(verifier.OperatorCount(), signatures); err != nil {
-		return err
-	}
-	for _, signature := range signatures {
-		if err := verifier.Verify(statement, signature); err != nil {
-			return err
-		}
 	}
 	return nil
 }

@@ -50,7 +50,7 @@ const TypeClosingTips StatementType = 33
 type Statement struct {
 	Type   StatementType `json:"type"`
 	Round  uint64        `json:"round"` // The round, or the label of a batch.
-	Slot   uint64        `json:"slot"`  // The view or the cascade position; otherwise 0.
+	Slot   uint64        `json:"slot"`  // The view, the cascade position or an ack's target offset; otherwise 0.
 	Digest Hash          `json:"digest"`
 }
 
@@ -81,8 +81,7 @@ type Signature struct {
 
 // Verifier checks operator signatures for one network.
 type Verifier interface {
-	// OperatorCount returns the size of the roster.
-	OperatorCount() int
+	QuorumSystem
 	// Verify returns nil if signature is by a roster member and valid for statement.
 	Verify(statement Statement, signature Signature) error
 }

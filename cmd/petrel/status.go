@@ -104,7 +104,7 @@ func summarizeStatus(source *client.Client, answers []client.OperatorStatus) (ne
 	}
 	status.connectedCount, status.SlowOperators = connectedCount, listSlow(status.Operators, connected)
 	status.FailureMargin = machine.GetFailureMargin(connectedCount, len(status.SlowOperators), status.Quorum)
-	status.DiskReplacement = assessDiskReplacement(status.Operators, status.FailureMargin)
+	status.DiskReplacement = assessDiskReplacement(status.Operators, status.FailureMargin, status.Quorum)
 	if answerCount == 0 {
 		return status, fmt.Errorf("all operators are %w", client.ErrUnreachable)
 	} else if status.FailureMargin < 0 {

@@ -9,7 +9,6 @@ import (
 
 	"petrel.example/petrel/client/wire"
 	"petrel.example/petrel/internal/machine"
-	"petrel.example/petrel/protocol"
 )
 
 // findConnected returns a largest set of ready operators in which none suspects
@@ -73,7 +72,7 @@ func isReportedRecovering(operators []operatorStatus, index int) bool {
 	})
 }
 
-func assessDiskReplacement(operators []operatorStatus, failureMargin int) (result diskReplacement) {
+func assessDiskReplacement(operators []operatorStatus, failureMargin, quorum int) (result diskReplacement) {
 	var incomplete []int
 	var underReplicatedCount, repairableCount uint64
 	isArchiveComplete := slices.ContainsFunc(operators, hasAllTranscripts)
@@ -114,7 +113,7 @@ func assessDiskReplacement(operators []operatorStatus, failureMargin int) (resul
 		result.Obstacle = fmt.Sprintf("%d transcripts have too few copies", repairableCount)
 	case failureMargin < 1:
 		result.Obstacle = "no quorum would be left to restore it from"
-		if connected := findConnected(operators); connected.Len() > protocol.ComputeQuorum(len(operators)) && len(listSlow(operators, connected)) > 0 {
+		if connected := findConnected(operators); connected.Len() > quorum && len(listSlow(operators, connected)) > 0 {
 			result.Obstacle = fmt.Sprintf("no quorum would be left without operators %v, which are slow", listSlow(operators, connected))
 		}
 	}

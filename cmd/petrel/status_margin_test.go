@@ -53,7 +53,7 @@ func TestDiskReplacementAdvice(t *testing.T) {
 		operators := newReadyOperators()
 		operators[2].Status.Transcripts = test.transcripts
 		var advice strings.Builder
-		if assessDiskReplacement(operators, test.failureMargin).printAdvice(&advice); !strings.Contains(advice.String(), test.expected) {
+		if assessDiskReplacement(operators, test.failureMargin, len(operators)/2+1).printAdvice(&advice); !strings.Contains(advice.String(), test.expected) {
 			t.Errorf("advice %q, expected %q", advice.String(), test.expected)
 		}
 	}
@@ -73,7 +73,7 @@ func TestDiskReplacementAdviceWithAnUnreachableOperator(t *testing.T) {
 		operators := newReadyOperators()
 		operators[0].Status.Transcripts, operators[0].Status.Peers, operators[2].Status = &test.transcripts, []wire.PeerStatus{test.peer}, nil
 		var advice strings.Builder
-		if assessDiskReplacement(operators, 3).printAdvice(&advice); !strings.Contains(advice.String(), test.expected) {
+		if assessDiskReplacement(operators, 3, len(operators)/2+1).printAdvice(&advice); !strings.Contains(advice.String(), test.expected) {
 			t.Errorf("advice %q, expected %q", advice.String(), test.expected)
 		}
 	}
@@ -85,7 +85,7 @@ func TestDiskReplacementAdviceWithAHaltedOperator(t *testing.T) {
 		operators[0].Status.Transcripts = &wire.TranscriptStatus{FirstRetainedRound: firstRetainedRound}
 		operators[1].State, operators[1].Status.Transcripts = wire.StateHalted, &wire.TranscriptStatus{FirstRetainedRound: 1, SoleCopyCount: 1}
 		operators[2].Status = nil
-		if advice := assessDiskReplacement(operators, 2); !slices.Equal(append(advice.SoleHolders, advice.PossibleSoleHolders...), expected) {
+		if advice := assessDiskReplacement(operators, 2, len(operators)/2+1); !slices.Equal(append(advice.SoleHolders, advice.PossibleSoleHolders...), expected) {
 			t.Errorf("a ready operator retains from round %d: advice %+v, expected the exceptions %v", firstRetainedRound, advice, expected)
 		}
 	}
@@ -104,13 +104,13 @@ func TestOperatorsThatLackOnlyAQuorumAreCounted(t *testing.T) {
 func TestDiskReplacementAdviceNamesSlowOperators(t *testing.T) {
 	operators := newReadyOperators()
 	operators[2].Status.ObservedSlow = []int{3}
-	if obstacle := assessDiskReplacement(operators, 0).Obstacle; !strings.Contains(obstacle, "operators [3], which are slow") {
+	if obstacle := assessDiskReplacement(operators, 0, len(operators)/2+1).Obstacle; !strings.Contains(obstacle, "operators [3], which are slow") {
 		t.Errorf("obstacle %q, expected it to name operator 3 as slow", obstacle)
 	}
 	for offset := 5; offset < len(operators); offset++ {
 		operators[offset].State = wire.StateHalted
 	}
-	if obstacle := assessDiskReplacement(operators, 0).Obstacle; strings.Contains(obstacle, "slow") {
+	if obstacle := assessDiskReplacement(operators, 0, len(operators)/2+1).Obstacle; strings.Contains(obstacle, "slow") {
 		t.Errorf("obstacle %q with five ready operators, expected no slow one in it", obstacle)
 	}
 }

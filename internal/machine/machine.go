@@ -106,8 +106,8 @@ type Env struct {
 // OperatorCount returns the size of the roster.
 func (e *Env) OperatorCount() int { return e.Keys.OperatorCount() }
 
-// Quorum returns the number of operators in a majority.
-func (e *Env) Quorum() int { return e.OperatorCount()/2 + 1 }
+// Quorum returns the number of operators in a quorum.
+func (e *Env) Quorum() int { return e.Keys.Quorum() }
 
 // GetDecidedRound returns the last round up to which every decision or header is known.
 func (e *Env) GetDecidedRound() uint64 { return e.ConfiguredLabel - protocol.AmendmentDelay }

@@ -120,7 +120,7 @@ func (v Value) Verify(verifier protocol.Verifier, round uint64) error {
 	for i, seal := range v.Seals {
 		signatures[i] = seal.Signature
 	}
-	if err := protocol.CheckSigners(verifier.OperatorCount(), signatures); err != nil {
+	if err := protocol.CheckSigners(verifier, signatures); err != nil {
 		return fmt.Errorf("seals: %w", err)
 	}
 	if !slices.IsSortedFunc(v.Seals, compareSealSigners) {

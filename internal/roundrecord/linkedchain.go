@@ -33,7 +33,7 @@ func LinkChain(verifier protocol.Verifier, input ChainInput, signedStages []Sign
 		}
 	}
 	stages := Mix{Stages: signedStages}.ListStages()
-	if err := CheckChain(input, stages, verifier.OperatorCount()/2+1); err != nil {
+	if err := CheckChain(input, stages, verifier.Quorum()); err != nil {
 		return LinkedChain{}, err
 	}
 	if len(proofs) != len(stages) {

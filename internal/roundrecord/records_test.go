@@ -69,6 +69,8 @@ type forbiddenVerifier struct{ t *testing.T }
 
 func (forbiddenVerifier) OperatorCount() int { return 3 }
 
+func (forbiddenVerifier) Quorum() int { return 2 }
+
 func (v forbiddenVerifier) Verify(statement protocol.Statement, _ protocol.Signature) error {
 	v.t.Errorf("a signature of type %d was checked", statement.Type)
 	return nil

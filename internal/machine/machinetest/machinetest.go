@@ -3,6 +3,7 @@
 package machinetest
 
 import (
+	"cmp"
 	"encoding/binary"
 	"maps"
 	"slices"
@@ -30,7 +31,7 @@ func NewEnv(self, operatorCount int) *machine.Env {
 	return &machine.Env{
 		Self:            self,
 		Network:         network,
-		Keys:            Keys{self, operatorCount},
+		Keys:            Keys{Self: self, RosterSize: operatorCount},
 		Wall:            network.GenesisTime,
 		StartTime:       network.GenesisTime,
 		Configuration:   protocol.NewConfiguration(network),
@@ -51,6 +52,7 @@ func NewOperatorSet(operators ...int) (set machine.OperatorSet) {
 type Keys struct {
 	Self       int
 	RosterSize int
+	Threshold  int // 0 for a majority.
 }
 
 // Sign returns the signature of operator on statement.
@@ -79,6 +81,9 @@ func (k Keys) Sign(statement protocol.Statement) protocol.Signature { return Sig
 
 // OperatorCount implements protocol.Verifier.
 func (k Keys) OperatorCount() int { return k.RosterSize }
+
+// Quorum implements protocol.Verifier.
+func (k Keys) Quorum() int { return cmp.Or(k.Threshold, protocol.ComputeMajority(k.RosterSize)) }
 
 // Verify implements protocol.Verifier.
 func (k Keys) Verify(statement protocol.Statement, signature protocol.Signature) error {

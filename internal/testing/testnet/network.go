@@ -43,6 +43,16 @@ func New(operatorCount int, options ...func(*protocol.NetworkProposal)) *Network
 	return NewWithMarker(protocol.OnTimeMarker, operatorCount, options...)
 }
 
+// SetThreshold returns the option of New that sets the size of a quorum.
+func SetThreshold(threshold int) func(*protocol.NetworkProposal) {
+	return func(proposal *protocol.NetworkProposal) { proposal.Threshold = threshold }
+}
+
+// NewSupermajority is New with the lowest threshold above two thirds of operatorCount.
+func NewSupermajority(operatorCount int, options ...func(*protocol.NetworkProposal)) *Network {
+	return New(operatorCount, append(options, SetThreshold(2*operatorCount/3+1))...)
+}
+
 // NewWithMarker is New for a network that starts with the markers up to lastMarker:
 // 0 for a network of release 0.1.0, and protocol.MinSizeMarker for one of 0.2.0.
 func NewWithMarker(lastMarker protocol.Marker, operatorCount int, options ...func(*protocol.NetworkProposal)) *Network {
