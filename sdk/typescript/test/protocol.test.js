@@ -35,7 +35,8 @@ const evaluators = {
   },
 };
 
-for (const [fileName, evaluate] of Object.entries(evaluators)) {
+for (const fileName of [...Object.keys(evaluators), "supermajority/networks", "supermajority/receipts"]) {
+  const evaluate = evaluators[fileName.split("/").at(-1)];
   describe(`vectors/${fileName}.json`, () => {
     const vectors = readVectors(fileName);
     const network = protocol.parseNetwork(vectors.network);

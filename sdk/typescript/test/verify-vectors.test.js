@@ -18,6 +18,7 @@ for (const [file, threadedClasses] of [
   ["transcripts", [undefined, "submission_issuer", "shuffle_proof", "share_proof", "plaintexts"]],
   ["activation", []],
   ["transition", []],
+  ["supermajority/transcripts", []],
   ["later-release", []],
   ["release-0.2.0/activation", []],
   ["release-0.2.0/operators", []],

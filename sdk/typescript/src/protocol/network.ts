@@ -51,6 +51,11 @@ export function computeFingerprint(network: Network): Hex {
   return hashMessage("proposal", computeRosterHash(network), addresses);
 }
 
+/** Reports whether the threshold exceeds a majority of the operators. */
+export function isSupermajority({ threshold, operators }: Network): boolean {
+  return threshold > Math.floor(operators.length / 2) + 1;
+}
+
 export function isAddressText(text: string): boolean {
   return /^[A-Za-z0-9._~:/%[\]-]{0,255}$/.test(text);
 }
@@ -72,6 +77,7 @@ function computeRosterHash(network: Network): Hex {
     u64(network.open_admission),
     network.predecessor,
     list(network.operators.map((operator) => [str(operator.name), operator.identity_key, operator.share_key])),
+    isSupermajority(network) ? [str("threshold"), u64(network.threshold)] : [],
   );
 }
 
@@ -99,11 +105,19 @@ function checkParameters(network: Network): void {
   checkRange("max_round_size", network.max_round_size, 1, MAX_ROUND_SIZE);
   checkRange("min_round_size", network.min_round_size, 1, network.max_round_size);
   checkEqual("payload_size", network.payload_size, PAYLOAD_SIZE);
-  checkEqual("threshold", network.threshold, Math.floor(network.operators.length / 2) + 1);
+  checkThreshold(network);
   checkRange("the number of issuers", network.issuers.length, network.open_admission ? 0 : 1, MAX_ISSUER_COUNT);
   for (const key of [...network.issuers, ...network.operators.map((operator) => operator.identity_key)]) {
     check(isSigningKey(key), `the key ${key} is not an Ed25519 point of large order`);
   }
+}
+
+function checkThreshold(network: Network): void {
+  const { threshold, operators } = network;
+  const isValid = isSupermajority(network)
+    ? 3 * threshold > 2 * operators.length && threshold <= operators.length
+    : 2 * threshold > operators.length;
+  check(isValid, `threshold is ${threshold}, expected a majority or more than two thirds of ${operators.length} operators`);
 }
 
 export function isSigningKey(key: Hex): boolean {

@@ -1,10 +1,10 @@
 // "Batches and receipts" in docs/spec.md.
 
 import { hashMessage, type Hex, MAX_INTEGER, u64, ZERO_HASH } from "./bytes.js";
-import { check, checkEqual, checkRange } from "./errors.js";
+import { check, checkEqual, checkRange, VerificationError } from "./errors.js";
 import * as json from "./json.js";
 import { verifyMerklePath } from "./merkle.js";
-import type { Network } from "./network.js";
+import { isSupermajority, type Network } from "./network.js";
 import { signatureSchema, verifyQuorum } from "./signatures.js";
 import { encodeSubmissionId, getLabel, submissionIdSchema } from "./submission-id.js";
 
@@ -55,6 +55,17 @@ export function verifyReceipt(network: Network, value: unknown): Receipt {
   checkEqual("the label of submission_id", getLabel(submission_id), round);
   checkBatchHeader(network, batch);
   verifyMerklePath(encodeSubmissionId(submission_id), receipt.index, batch.count, receipt.path, batch.root);
-  verifyQuorum(network, { type: "ack", round, slot: 0, digest: computeBatchHash(batch) }, receipt.signatures);
+  verifyAcks(network, receipt);
   return receipt;
+}
+
+/** Requires a quorum of acks with slot 0 or, with a supermajority, with slot 1. */
+function verifyAcks(network: Network, { round, batch, signatures }: Receipt): void {
+  const statement = { type: "ack", round, slot: 0, digest: computeBatchHash(batch) } as const;
+  try {
+    verifyQuorum(network, statement, signatures);
+  } catch (error) {
+    if (!(error instanceof VerificationError && isSupermajority(network))) throw error;
+    verifyQuorum(network, { ...statement, slot: 1 }, signatures);
+  }
 }
