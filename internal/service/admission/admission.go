@@ -2,8 +2,8 @@
 // submissions, groups them into batches and answers with receipts or refusals.
 // It also sends batches to peers, and verifies those that peers send.
 //
-// In a pool, each Worker does the same for the submissions and batches that reach it, and stores their
-// bodies. The Service then gets only their IDs. It alone has the index, checks the capacity and signs.
+// The Service and each Worker of a pool run the same batcher on what reaches their process. A Worker stores
+// the bodies itself, and passes on only their IDs. The Service alone has the index, checks the capacity and signs.
 package admission
 
 import (
@@ -95,14 +95,14 @@ type Service struct {
 
 	runningRequestCount atomic.Int64
 	ackRequests         *fairQueue[requestClass, ackRequest]
-	// laneMutex is held from the search for a new batch's IDs until its delivery, so that concurrent copies cannot race.
+	// laneMutex is held from the check of a new batch's room until its delivery.
 	laneMutex sync.Mutex
 	// lanes maps a label to its *ownLane. Only the holder of laneMutex changes it.
 	lanes sync.Map
 	// laneID is random, so that it is new also after the loss of the disk.
 	laneID uint64
 
-	duplicateBytes atomic.Int64
+	duplicateBytes, unsyncedSize atomic.Int64
 	// sendQueues is indexed by recipient, with machine.AllPeers at 0.
 	sendQueues []chan intake.SendBatches
 
@@ -122,7 +122,7 @@ func New(config Config) (*Service, error) {
 	if err := s.index.loadBatches(config.Store); err != nil {
 		return nil, err
 	}
-	s.verifier = newVerifier(context.Background(), config.Network, config.GetClientKey, s.index.findEntry)
+	s.verifier = newVerifier(context.Background(), config.Network, config.GetClientKey, s)
 	s.windowChanged.Store(new(make(chan struct{})))
 	s.publishedSample.Store(&mixingSample{})
 	for recipient := range config.Network.OperatorCount() + 1 {
@@ -134,10 +134,10 @@ func New(config Config) (*Service, error) {
 		s.sendQueues = append(s.sendQueues, queue)
 		s.workers.Go(func() { s.runSender(queue) })
 	}
-	s.workers.Go(func() { s.runRequestPasses(s.processRequests) })
+	s.workers.Go(s.runRequestPasses)
 	s.workers.Go(s.runAckRequester)
 	s.workers.Go(func() { s.runLoadMonitor(s.assessBacklogs) })
-	s.workers.Go(s.runReceiver)
+	s.workers.Go(s.runReceivePasses)
 	s.workers.Go(s.requestMissingBodies)
 	return s, nil
 }

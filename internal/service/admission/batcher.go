@@ -1,143 +1,203 @@
 package admission
 
 import (
-	"weak"
+	"context"
+	"slices"
+	"time"
 
 	"petrel.example/petrel/client/wire"
 	"petrel.example/petrel/internal/crypto/contenthash"
-	"petrel.example/petrel/internal/machine"
-	"petrel.example/petrel/internal/machine/intake"
 	"petrel.example/petrel/internal/roundrecord"
+	"petrel.example/petrel/internal/service/batchstore"
 	"petrel.example/petrel/protocol"
 )
+
+// This file turns submissions into stored batches, and stores those of peers. It runs in every process of an operator.
 
 // maxBatchSize lets peers verify one batch of a pass while the next is in transit.
 const maxBatchSize = 1024
 
-// processRequests gives each candidate an entry or a problem.
-func (s *Service) processRequests(requests []*request) {
-	current := s.getConditions()
-	var unverified []*candidate
-	fullLabels := map[uint64]*wire.Problem{}
+// batchHost is the process of a verifier: a Worker, or the Service itself.
+type batchHost interface {
+	// screenCandidates returns the room of each label, and may set problems. It lists the indexes of known IDs.
+	screenCandidates(candidates []*candidate) screening
+	findEntry(protocol.SubmissionID) entry
+	// canRebatch is called only with the batch of an entry.
+	canRebatch(protocol.BatchHeader) bool
+	// syncBodies returns no holders if the bodies are to share the coordinator's sync of their headers.
+	syncBodies([]batchstore.Body) (batchstore.Holders, error)
+	// submitParcel obtains the header of p, and gives each of its candidates a batch unless it returns a problem.
+	submitParcel(p *parcel, deadline time.Time) *wire.Problem
+	reportBatches([]storedBatch)
+	reportInvalidBatch(receivedBatch)
+}
+
+// parcel is a batch of this process's clients, from before its header until its acks.
+type parcel struct {
+	storedParcel
+	candidates []*candidate
+
+	// The rest is set only on a worker. isDone is closed once result is set.
+	header protocol.BatchHeader
+	isDone chan struct{}
+	result acksResult
+}
+
+func newParcel(candidates []*candidate) *parcel {
+	p := &parcel{candidates: candidates}
+	body, ids := make([]byte, 0, len(candidates)*protocol.SubmissionSize), make([]protocol.SubmissionID, len(candidates))
+	for index, c := range candidates {
+		body, ids[index] = append(body, c.submission[:]...), c.id
+		if c.entry.batch != nil {
+			p.copyCount++
+		}
+	}
+	p.tree, p.Body = roundrecord.NewIDTree(ids), newStoredBody(body, roundrecord.EncodeIDs(ids), candidates)
+	p.Key, p.IDRoot = batchstore.Key{Label: ids[0].Label, BodyHash: contenthash.Sum(body)}, p.tree.Root()
+	return p
+}
+
+func newStoredBody(data, encodedIDs []byte, candidates []*candidate) storedBody {
+	digests := make([]protocol.Hash, len(candidates))
+	for index, c := range candidates {
+		digests[index] = c.digest
+	}
+	return storedBody{IDs: encodedIDs, data: data, digests: digests}
+}
+
+// batchCandidates returns once each of candidates has a batch or a problem. It overwrites candidates.
+func (v *verifier) batchCandidates(ctx context.Context, candidates []*candidate, isRebatch bool) {
+	startTime := time.Now()
+	for isVerified := isRebatch; len(candidates) > 0; isVerified = true {
+		queued := &request{ctx: ctx, startTime: startTime, isRebatch: isRebatch, isVerified: isVerified}
+		v.runRequest(queued, candidates)
+		// The batcher's interval separates the attempts.
+		candidates = slices.DeleteFunc(candidates, func(c *candidate) bool { return c.problem != problemPaced })
+	}
+}
+
+// processRequests gives each candidate a batch or a problem.
+func (v *verifier) processRequests(requests []*request) {
+	var candidates []*candidate
+	var deadline time.Time // The latest, so that one slow client ends no other's wait.
 	for _, queued := range requests {
 		if queued.ctx.Err() != nil {
 			refuseAll(queued.candidates, problemTimeout)
 			continue
 		}
-		for _, c := range queued.candidates {
-			if c.problem = current.checkLabel(c.id.Label); c.problem == nil {
-				c.problem = s.refuseEarly(current, c.id, fullLabels)
-			}
-			if c.problem == nil && !queued.isVerified {
-				unverified = append(unverified, c)
-			}
-		}
+		requestDeadline, _ := queued.ctx.Deadline()
+		candidates, deadline = append(candidates, queued.candidates...), getLaterTime(deadline, requestDeadline)
 	}
-	s.verifyCandidates(current.window.Configuration, unverified)
+	if len(candidates) == 0 {
+		return
+	}
+	screened := v.host.screenCandidates(candidates)
+	candidates = screened.refuseCandidates(candidates)
+	unverified := slices.DeleteFunc(slices.Clone(candidates), func(c *candidate) bool { return c.isVerified })
+	if len(unverified) > 0 {
+		v.verifyCandidates(v.window.Load().Configuration, unverified)
+	}
 
-	s.laneMutex.Lock()
-	defer s.laneMutex.Unlock()
-	s.deleteLanesBelow(current.window.ClosedRound)
 	// Deduplication follows verification, so that only valid bytes claim an ID.
-	firstByID := make(map[protocol.SubmissionID]*candidate, len(unverified))
+	firstByID := make(map[protocol.SubmissionID]*candidate, len(candidates))
 	byLabel := map[uint64][]*candidate{}
 	var repeated []*candidate
-	for _, queued := range requests {
-		for _, c := range queued.candidates {
-			if c.problem != nil {
-				continue
-			}
-			c.entry = s.index.findEntry(c.id)
-			known := c.entry.batch
-			if firstByID[c.id] != nil {
-				repeated = append(repeated, c)
-			} else if known == nil || queued.isRebatch && !known.isAcked() && s.canRebatch(known.header) {
-				firstByID[c.id] = c
-				byLabel[c.id.Label] = append(byLabel[c.id.Label], c)
-			}
+	for _, c := range candidates {
+		if c.problem != nil {
+			continue
+		}
+		c.entry = v.host.findEntry(c.id)
+		if known := c.entry.batch; firstByID[c.id] != nil {
+			repeated = append(repeated, c)
+		} else if known == nil || c.isRebatch && !known.isAcked() && v.host.canRebatch(known.header) {
+			firstByID[c.id], byLabel[c.id.Label] = c, append(byLabel[c.id.Label], c)
 		}
 	}
-	for label, candidates := range byLabel {
-		s.replaceExcessLane(label)
-		accepted := s.applyCapacity(current, label, candidates)
-		for len(accepted) > 0 && s.getTransitCapacity(current, label) > 0 {
-			count := min(len(accepted), maxBatchSize, s.getTransitCapacity(current, label))
-			s.appendBatch(current, label, accepted[:count])
-			accepted = accepted[count:]
+	var parcels []*parcel
+	for label, unbatched := range byLabel {
+		for accepted := range slices.Chunk(screened.Labels[label].selectCandidates(unbatched), maxBatchSize) {
+			parcels = append(parcels, newParcel(accepted))
 		}
-		refuseAll(accepted, problemPaced)
 	}
+	v.submitParcels(parcels, deadline)
 	for _, c := range repeated {
-		c.entry, c.problem = firstByID[c.id].entry, firstByID[c.id].problem
+		first := firstByID[c.id]
+		c.entry, c.parcel, c.problem = first.entry, first.parcel, first.problem
 	}
 }
 
-// refuseEarly returns the refusal for a new ID beyond the operator's capacity, so that overload does not take the
-// cores from the rounds for its verification. problems caches the result for each label.
-func (s *Service) refuseEarly(current conditions, id protocol.SubmissionID, problems map[uint64]*wire.Problem) *wire.Problem {
-	if _, isKnown := problems[id.Label]; !isKnown {
-		problems[id.Label] = nil
-		if screened := s.screenLabel(current, id.Label); screened.Capacity == 0 && screened.Problem.Reason != "" {
-			problems[id.Label] = screened.Problem
+// refuseCandidates returns the candidates without a problem. It refuses a new ID beyond the capacity
+// before its verification, so that overload does not take the cores from the rounds.
+func (s screening) refuseCandidates(candidates []*candidate) []*candidate {
+	isKnown := make([]bool, len(candidates))
+	for _, index := range s.KnownIndexes {
+		isKnown[index] = true
+	}
+	for index, c := range candidates {
+		if label := s.Labels[c.id.Label]; c.problem == nil && label.Capacity == 0 && !isKnown[index] {
+			c.problem = label.Problem
 		}
 	}
-	if problems[id.Label] == nil || s.IsPending(id) {
-		return nil
-	}
-	return problems[id.Label]
+	return slices.DeleteFunc(candidates, func(c *candidate) bool { return c.problem != nil })
 }
 
-// applyCapacity returns the candidates to batch, and refuses the other new ones.
-// A copy makes no new promise, so only the quota and the backlog of this source limit it.
-// Beyond those it keeps the entry that it has.
-func (s *Service) applyCapacity(current conditions, label uint64, candidates []*candidate) (accepted []*candidate) {
-	capacity, problem := s.getCapacity(current, label)
+// selectCandidates returns the candidates to batch now. A copy makes no new promise, so only the quota
+// limits it. Beyond that it keeps the entry that it has.
+func (l labelRoom) selectCandidates(candidates []*candidate) (accepted []*candidate) {
 	var copies []*candidate
 	for _, c := range candidates {
 		switch {
 		case c.entry.batch != nil:
 			copies = append(copies, c)
-		case len(accepted) < capacity:
+		case len(accepted) < l.Capacity:
 			accepted = append(accepted, c)
 		default:
-			c.problem = problem
+			c.problem = l.Problem
 		}
 	}
-	if s.hasBacklog(current, label) {
-		return accepted
-	}
-	ownCount, _ := s.index.countOwn(label)
-	quota := current.window.Configuration.Settings(label).MaxRoundSize - ownCount - len(accepted)
-	return append(accepted, copies[:min(len(copies), max(quota, 0))]...)
+	accepted = append(accepted, copies[:min(len(copies), max(l.Quota-len(accepted), 0))]...)
+	count := min(len(accepted), l.TransitCapacity)
+	refuseAll(accepted[count:], problemPaced)
+	return accepted[:count]
 }
 
-// joinCandidates returns the body and the IDs of a batch of candidates.
-func joinCandidates(candidates []*candidate) (body []byte, ids []protocol.SubmissionID) {
-	body, ids = make([]byte, 0, len(candidates)*protocol.SubmissionSize), make([]protocol.SubmissionID, len(candidates))
-	for i, c := range candidates {
-		body, ids[i] = append(body, c.submission[:]...), c.id
+// submitParcels stores parcels, and has them signed. A worker keeps a refused one until its label is deleted.
+func (v *verifier) submitParcels(parcels []*parcel, deadline time.Time) {
+	if len(parcels) == 0 {
+		return
 	}
-	return body, ids
+	bodies := make([]batchstore.Body, len(parcels))
+	for index, p := range parcels {
+		bodies[index] = batchstore.Body{Key: p.Key, Data: p.Body.data}
+	}
+	holders, err := v.host.syncBodies(bodies)
+	for _, p := range parcels {
+		problem := ProblemNoLayout
+		if err == nil {
+			p.Body.Holders = holders
+			problem = v.host.submitParcel(p, deadline)
+		}
+		if problem != nil {
+			refuseAll(p.candidates, problem)
+		}
+		p.candidates = nil
+	}
 }
 
-// appendBatch signs the next batch of label and hands it to the machine.
-func (s *Service) appendBatch(current conditions, label uint64, candidates []*candidate) {
-	body, ids := joinCandidates(candidates)
-	digests := make([]protocol.Hash, len(candidates))
-	for i, c := range candidates {
-		digests[i] = c.digest
+// storeBatches takes the valid batches of peers. It fails only with the layout or a disk, and the machine then fetches them.
+func (v *verifier) storeBatches(batches []receivedBatch) {
+	bodies := make([]batchstore.Body, len(batches))
+	for index, received := range batches {
+		bodies[index] = batchstore.Body{Key: batchstore.NewKey(received.Batch.Header), Data: received.Body.data}
 	}
-	tree := roundrecord.NewIDTree(ids)
-	signed := s.openLane(label).Append(s.config.Signer, len(ids), tree.Root(), contenthash.Sum(body))
-
-	batch := newIndexedBatch(signed.Header, roundrecord.EncodeIDs(ids), digests)
-	batch.tree = weak.Make(tree)
-	s.trackAcks(current, batch, tree)
-	for i, c := range candidates {
-		c.entry = entry{batch, i}
+	holders, err := v.host.syncBodies(bodies)
+	if err != nil {
+		return
 	}
-	s.config.Deliver(intake.BatchVerified{
-		Sender: s.config.Self, Batch: signed, IDs: batch.encodedIDs,
-		BodyRecord: machine.Encode(body), Digests: digests, Frame: machine.Encode(batchFrame{signed, body}),
-	})
+	stored := make([]storedBatch, len(batches))
+	for index, received := range batches {
+		stored[index] = received.storedBatch
+		stored[index].Body.Holders = holders
+	}
+	v.host.reportBatches(stored)
 }

@@ -95,7 +95,7 @@ func (s *Service) receiveFrame(sender int, encoded []byte, isUnordered bool) {
 	switch tip := roundrecord.NewTip(frame.Batch.Header); {
 	case !s.index.hasBatch(tip):
 		if received, isAuthentic := s.parseFrame(sender, frame); isAuthentic {
-			received.verified.BodyRecord, received.verified.IsUnordered = machine.Encode(frame.Body), isUnordered
+			received.IsUnordered = isUnordered
 			s.queueBatch(received)
 		}
 	case s.config.Bodies.IsMissing(tip):
@@ -106,25 +106,4 @@ func (s *Service) receiveFrame(sender int, encoded []byte, isUnordered bool) {
 		s.duplicateBytes.Store(0)
 		s.config.Deliver(intake.DuplicatesReceived{})
 	}
-}
-
-func (s *Service) runReceiver() {
-	unsyncedSize := 0
-	deliverBatches := func(batches []receivedBatch) {
-		for _, received := range batches {
-			received.verified.Digests = make([]protocol.Hash, len(received.candidates))
-			for i, c := range received.candidates {
-				received.verified.Digests[i] = c.digest
-			}
-			s.config.Deliver(received.verified)
-			unsyncedSize += len(received.body)
-		}
-		if unsyncedSize >= maxUnsyncedSize {
-			s.config.WaitForSync()
-			unsyncedSize = 0
-		}
-	}
-	s.runReceivePasses(deliverBatches, func(invalid receivedBatch) {
-		s.config.ReportEvidence(roundrecord.NewInvalidBatchEvidence(invalid.verified.Batch), invalid.body)
-	})
 }

@@ -40,23 +40,26 @@ func (s *Service) SetLayout(layout *pool.Layout) {
 			s.config.Logger.Warn("cannot copy the batches of a lost worker", "error", err)
 		}
 	})
-	if layout.IsSingleProcess() { // This service does the work of that worker, in the same sync as the headers.
+	if layout.IsSingleProcess() { // That worker is the batcher of this process.
 		return
 	}
 	for _, worker := range layout.Workers {
 		s.workers.Go(func() { s.sendWindows(ctx, worker) })
 	}
-	reportMethod.Handle(layout.Mux, func(_ context.Context, stored storedBatches) (pool.Empty, error) {
-		s.deliverStoredBatches(layout, stored)
+	reportMethod.Handle(layout.Mux, func(_ context.Context, batches []storedBatch) (pool.Empty, error) {
+		for _, stored := range batches {
+			s.config.Bodies.AddHolders(layout, stored.Body.Holders, batchstore.NewKey(stored.Batch.Header))
+		}
+		s.reportBatches(batches)
 		return pool.Empty{}, nil
 	})
 	accuseMethod.Handle(layout.Mux, func(_ context.Context, frame batchFrame) (pool.Empty, error) {
 		s.ReceiveUnorderedFrame(frame.Batch.Header.Source, machine.Encode(frame))
 		return pool.Empty{}, nil
 	})
-	screenMethod.Handle(layout.Mux, s.screenIDs)
+	screenMethod.Handle(layout.Mux, s.screenForWorker)
 	appendMethod.Handle(layout.Mux, func(ctx context.Context, stored storedParcel) (appendResult, error) {
-		s.config.Bodies.AddHolders(layout, stored.Holders, stored.Key)
+		s.config.Bodies.AddHolders(layout, stored.Body.Holders, stored.Key)
 		return s.waitAndAppendParcel(ctx, stored), nil
 	})
 	signatureMethod.Handle(layout.Mux, s.waitForSignature)
@@ -83,77 +86,27 @@ func (s *Service) sendWindows(ctx context.Context, worker pool.Member) {
 	}
 }
 
-func (s *Service) deliverStoredBatches(layout *pool.Layout, stored storedBatches) {
-	for _, batch := range stored.Batches {
-		s.config.Bodies.AddHolders(layout, stored.Holders, batchstore.NewKey(batch.Batch.Header))
-		s.config.Deliver(intake.BatchVerified{
-			Sender: batch.Batch.Header.Source, Batch: batch.Batch, IDs: batch.IDs, IsOnWorkers: true, IsUnordered: true,
-		})
+func (s *Service) screenForWorker(_ context.Context, request screenRequest) (screening, error) {
+	if filter := s.config.GetFilter(); filter == nil || !filter.PassesAll() {
+		return screening{IsFiltered: true}, nil
 	}
+	ids, err := roundrecord.DecodeIDs(request.IDs)
+	return s.screenIDs(request.Labels, ids), err
 }
 
-func (s *Service) screenIDs(_ context.Context, encodedIDs []byte) (result screening, err error) {
-	ids, err := roundrecord.DecodeIDs(encodedIDs)
-	current, filter := s.getConditions(), s.config.GetFilter()
-	isFiltered := filter == nil || !filter.PassesAll()
-	result.Labels = map[uint64]labelScreening{}
-	isOpen := map[uint64]bool{}
-	for index, id := range ids {
-		if _, isScreened := result.Labels[id.Label]; !isScreened {
-			label := labelScreening{Problem: current.checkLabel(id.Label)}
-			if isOpen[id.Label] = label.Problem == nil; isOpen[id.Label] {
-				label = s.screenLabel(current, id.Label)
-			}
-			result.Labels[id.Label] = label
-		}
-		if isFiltered || isOpen[id.Label] && s.IsPending(id) {
-			result.ForwardedIndexes = append(result.ForwardedIndexes, int32(index))
-		}
-	}
-	return result, err
-}
-
-// waitAndAppendParcel waits while earlier batches are in transit.
+// waitAndAppendParcel waits while earlier batches are in transit, because another screening would store the body again.
 func (s *Service) waitAndAppendParcel(ctx context.Context, stored storedParcel) appendResult {
 	ctx, cancel := context.WithTimeout(ctx, maxPacingDelay)
 	defer cancel()
 	for {
-		result := s.appendParcel(stored)
-		if result.Problem != problemPaced {
-			return result
+		batch, problem, canWait := s.appendParcel(stored)
+		if problem == nil {
+			return appendResult{Header: batch.header}
+		} else if !canWait || ctx.Err() != nil {
+			return appendResult{Problem: problem, IsPaced: problem == problemPaced}
 		}
-		select {
-		case <-time.After(minBatchInterval):
-		case <-ctx.Done():
-			return result
-		}
+		time.Sleep(minBatchInterval)
 	}
-}
-
-// appendParcel signs the next batch of a label and hands it to the machine. The input set
-// removes an ID that another worker has batched since this one's screening.
-func (s *Service) appendParcel(stored storedParcel) appendResult {
-	current, label, count := s.getConditions(), stored.Key.Label, len(stored.IDs)/protocol.SubmissionIDSize
-	if problem := current.checkLabel(label); problem != nil {
-		return appendResult{Problem: problem}
-	}
-	s.laneMutex.Lock()
-	defer s.laneMutex.Unlock()
-	s.deleteLanesBelow(current.window.ClosedRound)
-	s.replaceExcessLane(label)
-	if capacity, problem := s.getCapacity(current, label); capacity == 0 {
-		return appendResult{Problem: problem}
-	} else if capacity < count {
-		return appendResult{IsForwarded: true}
-	} else if s.getTransitCapacity(current, label) < count {
-		return appendResult{Problem: problemPaced}
-	}
-	signed := s.openLane(label).Append(s.config.Signer, count, stored.IDRoot, stored.Key.BodyHash)
-	batch := newIndexedBatch(signed.Header, stored.IDs, nil)
-	batch.isSynced, batch.signature = make(chan struct{}), signed.Signature
-	s.trackAcks(current, batch, nil)
-	s.config.Deliver(intake.BatchVerified{Sender: s.config.Self, Batch: signed, IDs: stored.IDs, IsOnWorkers: true})
-	return appendResult{Header: signed.Header}
 }
 
 // releaseWorkerBatch reports whether job is the first sending of a worker's batch, which that worker then does.
@@ -237,13 +190,9 @@ func (s *Service) requestMissingBodies() {
 func (s *Service) HandOver(ctx context.Context, worker pool.Member) error {
 	for {
 		s.config.WaitForSync() // The locator then knows every batch of the worker's last layout.
-		unsyncedSize := 0
 		isDone, err := s.config.Bodies.HandOver(ctx, worker, func(tip roundrecord.Tip, body []byte) {
 			s.config.Deliver(intake.BodyRestored{Tip: tip, BodyRecord: machine.Encode(body)})
-			if unsyncedSize += len(body); unsyncedSize >= maxUnsyncedSize {
-				s.config.WaitForSync()
-				unsyncedSize = 0
-			}
+			s.limitUnsyncedSize(len(body))
 		})
 		if isDone || err != nil {
 			return err

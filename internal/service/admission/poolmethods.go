@@ -15,11 +15,11 @@ const (
 	windowMethod pool.Method[windowUpdate, pool.Empty] = "admission.window"
 
 	// For the batches of peers.
-	reportMethod pool.Method[storedBatches, pool.Empty] = "admission.report"
+	reportMethod pool.Method[[]storedBatch, pool.Empty] = "admission.report"
 	accuseMethod pool.Method[batchFrame, pool.Empty]    = "admission.accuse"
 
 	// For the submissions of clients, in this order.
-	screenMethod    pool.Method[[]byte, screening]                   = "admission.screen"
+	screenMethod    pool.Method[screenRequest, screening]            = "admission.screen"
 	appendMethod    pool.Method[storedParcel, appendResult]          = "admission.append"
 	signatureMethod pool.Method[roundrecord.Tip, protocol.Signature] = "admission.signature"
 	acksMethod      pool.Method[acksRequest, acksResult]             = "admission.acks"
@@ -33,23 +33,38 @@ type windowUpdate struct {
 	ConfiguredLabel, PublishedRound uint64
 }
 
-// storedBatches is verified batches of peers, whose bodies Holders have synced.
-type storedBatches struct {
+// storedBody is a verified body. Unexported fields, here and below, do not cross the LAN.
+type storedBody struct {
+	_   struct{} `cbor:",toarray"`
+	IDs []byte
+	// Holders have synced data. Without any, the coordinator syncs it with the header.
 	Holders batchstore.Holders
-	Batches []storedBatch
+	data    []byte
+	digests []protocol.Hash
 }
 
+// storedBatch is a verified batch. Sender and IsUnordered are those of intake.BatchVerified.
 type storedBatch struct {
-	_     struct{} `cbor:",toarray"`
-	Batch roundrecord.SignedBatchHeader
-	IDs   []byte
+	_           struct{} `cbor:",toarray"`
+	Sender      int
+	IsUnordered bool
+	Batch       roundrecord.SignedBatchHeader
+	Body        storedBody
 }
 
-// screening answers some encoded IDs. It reserves nothing.
+type screenRequest struct {
+	Labels []uint64
+	// IDs is encoded, and omits those that were screened before.
+	IDs []byte
+}
+
+// screening answers a screenRequest. It reserves nothing.
 type screening struct {
-	Labels map[uint64]labelScreening
-	// ForwardedIndexes has the IDs that only the coordinator can answer, such as those that it knows.
-	ForwardedIndexes []int32
+	Labels map[uint64]labelRoom
+	// KnownIndexes has the IDs that a batch has already.
+	KnownIndexes []int32
+	// IsFiltered says that only the coordinator's Filter can answer.
+	IsFiltered bool `cbor:",omitempty"`
 }
 
 type labelScreening struct {
@@ -58,20 +73,29 @@ type labelScreening struct {
 	Problem  *wire.Problem
 }
 
-// storedParcel asks for the header of a new batch, whose body Holders have synced.
+// labelRoom limits the next batches of a label.
+type labelRoom struct {
+	labelScreening
+	// Quota also counts copies. Submissions beyond TransitCapacity must wait for earlier batches.
+	Quota, TransitCapacity int
+}
+
+// storedParcel asks for the header of a new batch.
 type storedParcel struct {
-	Key     batchstore.Key
-	Holders batchstore.Holders
-	IDs     []byte
-	IDRoot  protocol.Hash
+	Key    batchstore.Key
+	Body   storedBody
+	IDRoot protocol.Hash
+	tree   *roundrecord.Tree
+	// copyCount is the number of submissions that another lane has, which only the coordinator batches.
+	copyCount int
 }
 
 // appendResult has the header without its signature, which waits for the coordinator's disk.
 type appendResult struct {
 	Header  protocol.BatchHeader
 	Problem *wire.Problem
-	// IsForwarded says that only some of the submissions may fit, which forwardMethod decides.
-	IsForwarded bool
+	// IsPaced stands for problemPaced, which is recognized by its address.
+	IsPaced bool `cbor:",omitempty"`
 }
 
 type acksRequest struct {

@@ -76,16 +76,6 @@ func (s *Service) Submit(ctx context.Context, submissions [][]byte) []wire.Submi
 	return results
 }
 
-// batchCandidates returns once each of candidates has an entry or a problem. It overwrites candidates.
-func (s *Service) batchCandidates(ctx context.Context, candidates []*candidate, isRebatch bool) {
-	startTime := time.Now()
-	for isVerified := isRebatch; len(candidates) > 0; isVerified = true {
-		s.runRequest(&request{ctx: ctx, startTime: startTime, isRebatch: isRebatch, isVerified: isVerified, isDone: make(chan struct{})}, candidates)
-		// The batcher's interval separates the attempts.
-		candidates = slices.DeleteFunc(candidates, func(c *candidate) bool { return c.problem != problemPaced })
-	}
-}
-
 // waitForAcks returns once each of waiting has a problem or an acked batch. It
 // overwrites waiting.
 func (s *Service) waitForAcks(ctx context.Context, waiting []*candidate) {

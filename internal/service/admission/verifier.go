@@ -33,11 +33,11 @@ const (
 )
 
 // verifier queues the requests and batches that reach one process, and shares its cores among
-// them. The Service and each Worker have one, and differ in what they do with a verified submission.
+// them. The Service and each Worker have one.
 type verifier struct {
 	network      *protocol.Network
 	getClientKey func(context.Context) string
-	findEntry    func(protocol.SubmissionID) entry
+	host         batchHost
 	ctx          context.Context
 	cancel       context.CancelFunc
 	workers      sync.WaitGroup
@@ -55,10 +55,10 @@ type verifier struct {
 }
 
 func newVerifier(
-	ctx context.Context, network *protocol.Network, getClientKey func(context.Context) string, findEntry func(protocol.SubmissionID) entry,
+	ctx context.Context, network *protocol.Network, getClientKey func(context.Context) string, host batchHost,
 ) *verifier {
 	v := &verifier{
-		network: network, getClientKey: getClientKey, findEntry: findEntry,
+		network: network, getClientKey: getClientKey, host: host,
 		passes:   passSchedule{receivePassEnded: make(chan struct{}, 1)},
 		requests: newFairQueue[requestClass, *request](),
 		received: newFairQueue[int, receivedBatch](),
@@ -134,8 +134,11 @@ func (v *verifier) parseCandidate(encoded []byte) *candidate {
 func (v *verifier) runRequest(queued *request, candidates []*candidate) {
 	// The pass works on copies, because it can outlive this call.
 	for _, c := range candidates {
-		queued.candidates = append(queued.candidates, &candidate{submission: new(*c.submission), id: c.id, digest: c.digest})
+		queued.candidates = append(queued.candidates, &candidate{
+			submission: new(*c.submission), id: c.id, digest: c.digest, isRebatch: queued.isRebatch, isVerified: queued.isVerified,
+		})
 	}
+	queued.isDone = make(chan struct{})
 	class := requestClass{v.identifyClient(queued.ctx), len(candidates) > 1}
 	if !v.requests.pushItem(class, queued, len(candidates), maxQueuedCount) {
 		refuseAll(candidates, problemQueueFull)
@@ -153,15 +156,15 @@ func (v *verifier) runRequest(queued *request, candidates []*candidate) {
 	}
 }
 
-// runRequestPasses calls process with the requests that have arrived since its last call.
-func (v *verifier) runRequestPasses(process func([]*request)) {
+// runRequestPasses batches the requests that have arrived since the last pass.
+func (v *verifier) runRequestPasses() {
 	for {
 		requests := v.requests.waitForItems(v.ctx, v.passes.waitForBatcherShare(v.ctx))
 		if requests == nil {
 			return
 		}
 		startTime, submissionCount := time.Now(), 0
-		process(requests)
+		v.processRequests(requests)
 		for _, processed := range requests {
 			submissionCount += len(processed.candidates)
 			close(processed.isDone)
@@ -182,8 +185,7 @@ func (v *verifier) refuseOverdueRequests() {
 
 // receivedBatch is a batch whose signature and content hash have been checked.
 type receivedBatch struct {
-	verified intake.BatchVerified
-	body     []byte
+	storedBatch
 	// candidates is empty if the body contradicts the header.
 	candidates []*candidate
 }
@@ -207,22 +209,23 @@ func (v *verifier) parseFrame(sender int, frame batchFrame) (received receivedBa
 		return received, false
 	}
 	submissions, ids, err := roundrecord.ParseBatchBody(frame.Batch.Header, v.network.ID, frame.Body)
-	received = receivedBatch{verified: intake.BatchVerified{Sender: sender, Batch: frame.Batch, IDs: roundrecord.EncodeIDs(ids)}, body: frame.Body}
 	for i, submission := range submissions {
 		received.candidates = append(received.candidates, newCandidate(submission, ids[i]))
 	}
+	body := newStoredBody(frame.Body, roundrecord.EncodeIDs(ids), received.candidates)
+	received.storedBatch = storedBatch{Sender: sender, IsUnordered: true, Batch: frame.Batch, Body: body}
 	return received, !errors.Is(err, roundrecord.ErrWrongBody)
 }
 
 // queueBatch blocks while too many submissions of the same sender await verification.
 func (v *verifier) queueBatch(received receivedBatch) (isQueued bool) {
-	sender, count := received.verified.Sender, received.verified.Batch.Header.Count
+	sender, count := received.Sender, received.Batch.Header.Count
 	return v.receiveBudgets[sender].Acquire(v.ctx, int64(count)) == nil && v.received.pushItem(sender, received, count, math.MaxInt)
 }
 
 // runReceivePasses verifies the batches of all peers together, which makes small batches almost as cheap as large
-// ones. It calls accept with the valid ones of each pass, and accuse at most once for each source and label.
-func (v *verifier) runReceivePasses(accept func([]receivedBatch), accuse func(receivedBatch)) {
+// ones. It stores the valid ones, and reports at most one invalid batch for each source and label.
+func (v *verifier) runReceivePasses() {
 	lastAccusedLabels := map[int]uint64{}
 	for {
 		batches := v.received.waitForItems(v.ctx, passSize)
@@ -238,14 +241,14 @@ func (v *verifier) runReceivePasses(accept func([]receivedBatch), accuse func(re
 		var valid []receivedBatch
 		validCount, waitingPeerCount := 0, 0
 		for _, received := range batches {
-			header := received.verified.Batch.Header
+			header := received.Batch.Header
 			if received.isValid() {
 				valid, validCount = append(valid, received), validCount+header.Count
-			} else if header.Label > lastAccusedLabels[header.Source] && roundrecord.IsBatchProvablyInvalid(header, v.network, received.body) {
+			} else if header.Label > lastAccusedLabels[header.Source] && roundrecord.IsBatchProvablyInvalid(header, v.network, received.Body.data) {
 				lastAccusedLabels[header.Source] = header.Label
-				accuse(received)
+				v.host.reportInvalidBatch(received)
 			}
-			v.receiveBudgets[received.verified.Sender].Release(int64(header.Count))
+			v.receiveBudgets[received.Sender].Release(int64(header.Count))
 		}
 		// Invalid batches do not count, so that a flood of them does not slow this operator's clients.
 		if validCount >= passSize {
@@ -253,7 +256,7 @@ func (v *verifier) runReceivePasses(accept func([]receivedBatch), accuse func(re
 		}
 		v.passes.endReceivePass(waitingPeerCount)
 		if len(valid) > 0 {
-			accept(valid)
+			v.storeBatches(valid)
 		}
 		time.Sleep(time.Until(nextPassTime))
 	}

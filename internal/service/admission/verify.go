@@ -24,6 +24,8 @@ type candidate struct {
 	problem *wire.Problem
 	// parcel replaces entry.batch on a worker.
 	parcel *parcel
+	// These are those of its request, and are set during a pass.
+	isRebatch, isVerified bool
 }
 
 func newCandidate(submission *protocol.Submission, id protocol.SubmissionID) *candidate {
@@ -71,7 +73,7 @@ func (v *verifier) verifyCandidates(configuration *protocol.Configuration, candi
 	var submissions []*protocol.Submission
 	indexByDigest := make(map[protocol.Hash]int, len(candidates))
 	for _, c := range candidates {
-		if _, isListed := indexByDigest[c.digest]; !isListed && !v.applyCachedVerdict(c, v.findEntry(c.id)) {
+		if _, isListed := indexByDigest[c.digest]; !isListed && !v.applyCachedVerdict(c, v.host.findEntry(c.id)) {
 			indexByDigest[c.digest] = len(submissions)
 			submissions = append(submissions, c.submission)
 		}

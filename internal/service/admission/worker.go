@@ -52,18 +52,14 @@ type sourceUsage struct{ submissionCount, batchCount int }
 // StartWorker serves until layout ends.
 func StartWorker(layout *pool.Layout, config WorkerConfig) *Worker {
 	w := &Worker{config: config, layout: layout, usage: map[labelSource]sourceUsage{}}
-	w.verifier = newVerifier(layout.Context, config.Network, config.GetClientKey, func(protocol.SubmissionID) entry { return entry{} })
+	w.verifier = newVerifier(layout.Context, config.Network, config.GetClientKey, w)
 	w.passes.otherWorkerCount = len(layout.Workers) - 1
 	w.hasWindow, w.setHasWindow = context.WithCancel(w.ctx)
 	w.holder = batchstore.StartHolder(layout, config.Disk, w.refillRows)
 	windowMethod.Handle(layout.Mux, w.setWindow)
-	w.workers.Go(func() { w.runRequestPasses(w.processRequests) })
+	w.workers.Go(w.runRequestPasses)
 	w.workers.Go(func() { w.runLoadMonitor(func() {}) })
-	w.workers.Go(func() {
-		w.runReceivePasses(w.storeBatches, func(invalid receivedBatch) {
-			accuseMethod.Call(w.ctx, layout.Coordinator, batchFrame{invalid.verified.Batch, invalid.body})
-		})
-	})
+	w.workers.Go(w.runReceivePasses)
 	return w
 }
 
@@ -113,18 +109,19 @@ func (w *Worker) chargeQuota(header protocol.BatchHeader) bool {
 	return true
 }
 
-// storeBatches fails only with the layout or a disk. The coordinator then fetches the batches.
-func (w *Worker) storeBatches(batches []receivedBatch) {
-	bodies, stored := make([]batchstore.Body, len(batches)), storedBatches{}
-	for index, received := range batches {
-		bodies[index] = batchstore.Body{Key: batchstore.NewKey(received.verified.Batch.Header), Data: received.body}
-		stored.Batches = append(stored.Batches, storedBatch{Batch: received.verified.Batch, IDs: received.verified.IDs})
-		w.distributeRows(bodies[index], received.verified.IDs)
+func (w *Worker) syncBodies(bodies []batchstore.Body) (batchstore.Holders, error) {
+	return w.holder.StoreBodies(w.ctx, bodies)
+}
+
+func (w *Worker) reportBatches(batches []storedBatch) {
+	for _, stored := range batches {
+		w.distributeRows(batchstore.Body{Key: batchstore.NewKey(stored.Batch.Header), Data: stored.Body.data}, stored.Body.IDs)
 	}
-	var err error
-	if stored.Holders, err = w.holder.StoreBodies(w.ctx, bodies); err == nil {
-		reportMethod.Call(w.ctx, w.layout.Coordinator, stored)
-	}
+	reportMethod.Call(w.ctx, w.layout.Coordinator, batches)
+}
+
+func (w *Worker) reportInvalidBatch(invalid receivedBatch) {
+	accuseMethod.Call(w.ctx, w.layout.Coordinator, batchFrame{invalid.Batch, invalid.Body.data})
 }
 
 func (w *Worker) distributeRows(body batchstore.Body, encodedIDs []byte) {

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"petrel.example/petrel/client/wire"
-	"petrel.example/petrel/internal/crypto/contenthash"
 	"petrel.example/petrel/internal/machine"
 	"petrel.example/petrel/internal/machine/intake"
 	"petrel.example/petrel/internal/roundrecord"
@@ -24,26 +23,6 @@ var (
 	problemForwarded = wire.NewProblem(wire.CodeOverloaded, "the coordinator decides")
 )
 
-// parcel is a batch of this worker's clients, from before its header until its acks.
-type parcel struct {
-	candidates []*candidate
-	body       batchstore.Body
-	encodedIDs []byte
-	tree       *roundrecord.Tree
-	header     protocol.BatchHeader
-	// isDone is closed once result is set.
-	isDone chan struct{}
-	result acksResult
-}
-
-func newParcel(candidates []*candidate) *parcel {
-	body, ids := joinCandidates(candidates)
-	return &parcel{
-		candidates: candidates, encodedIDs: roundrecord.EncodeIDs(ids), tree: roundrecord.NewIDTree(ids), isDone: make(chan struct{}),
-		body: batchstore.Body{Key: batchstore.Key{Label: ids[0].Label, BodyHash: contenthash.Sum(body)}, Data: body},
-	}
-}
-
 // Submit is that of the Service.
 func (w *Worker) Submit(ctx context.Context, submissions [][]byte) []wire.SubmitResult {
 	ctx, cancel := context.WithTimeout(ctx, replyTimeout)
@@ -56,9 +35,7 @@ func (w *Worker) Submit(ctx context.Context, submissions [][]byte) []wire.Submit
 			unverified = append(unverified, candidates[i])
 		}
 	}
-	if len(unverified) > 0 {
-		w.runRequest(&request{ctx: ctx, startTime: time.Now(), isDone: make(chan struct{})}, unverified)
-	}
+	w.batchCandidates(ctx, unverified, false)
 
 	// The coordinator answers by the deadline, unless acks are due or it has stopped.
 	replyCtx, cancelReply := context.WithDeadline(context.WithoutCancel(ctx), deadline.Add(maxReplyExtension))
@@ -112,119 +89,66 @@ func (w *Worker) forwardCandidates(ctx context.Context, deadline time.Time, cand
 	}
 }
 
-// processRequests gives each candidate a parcel or a problem.
-func (w *Worker) processRequests(requests []*request) {
-	var candidates []*candidate
-	var deadline time.Time // The latest, so that one slow client ends no other's wait.
-	for _, queued := range requests {
-		if queued.ctx.Err() != nil {
-			refuseAll(queued.candidates, problemTimeout)
-			continue
-		}
-		requestDeadline, _ := queued.ctx.Deadline()
-		candidates, deadline = append(candidates, queued.candidates...), getLaterTime(deadline, requestDeadline)
-	}
-	if len(candidates) == 0 {
-		return
-	}
-	window := w.window.Load()
-	labels := w.screenCandidates(window, candidates)
-	candidates = slices.DeleteFunc(candidates, func(c *candidate) bool { return c.problem != nil })
-	if len(candidates) == 0 {
-		return
-	}
-	w.verifyCandidates(window.Configuration, candidates)
-
-	// Deduplication follows verification, so that only valid bytes claim an ID.
-	firstByID := make(map[protocol.SubmissionID]*candidate, len(candidates))
-	byLabel := map[uint64][]*candidate{}
+// screenCandidates leaves to the coordinator each candidate that is not the usual case.
+func (w *Worker) screenCandidates(candidates []*candidate) screening {
+	request, unscreened := screenRequest{Labels: listLabels(candidates)}, make([]*candidate, 0, len(candidates))
 	for _, c := range candidates {
-		if label := c.id.Label; c.problem == nil && firstByID[c.id] == nil {
-			if firstByID[c.id] = c; len(byLabel[label]) < labels[label].Capacity {
-				byLabel[label] = append(byLabel[label], c)
-			} else {
-				c.problem = labels[label].Problem
-			}
+		if !c.isVerified {
+			request.IDs, unscreened = c.id.AppendTo(request.IDs), append(unscreened, c)
 		}
-	}
-	var parcels []*parcel
-	for label, accepted := range byLabel {
-		for batch := range slices.Chunk(accepted, min(maxBatchSize, getMaxTransitCount(window, label))) {
-			parcels = append(parcels, newParcel(batch))
-		}
-	}
-	w.appendParcels(parcels, deadline)
-	for _, c := range candidates {
-		if first := firstByID[c.id]; c.problem == nil {
-			c.entry, c.parcel, c.problem = first.entry, first.parcel, first.problem
-		}
-	}
-}
-
-// screenCandidates sets the problem of each candidate that this worker need not verify. window may be nil.
-func (w *Worker) screenCandidates(window *intake.Window, candidates []*candidate) map[uint64]labelScreening {
-	encodedIDs := make([]byte, 0, len(candidates)*protocol.SubmissionIDSize)
-	for _, c := range candidates {
-		encodedIDs = c.id.AppendTo(encodedIDs)
 	}
 	ctx, cancel := context.WithTimeout(w.ctx, replyTimeout)
 	defer cancel()
-	screened, err := screenMethod.Call(ctx, w.layout.Coordinator, encodedIDs)
+	screened, err := screenMethod.Call(ctx, w.layout.Coordinator, request)
 	if err != nil {
 		refuseAll(candidates, ProblemNoLayout)
-		return nil
+		return screening{}
 	}
-	isCongested := w.config.IsLinkCongested()
+	window, isCongested := w.window.Load(), w.config.IsLinkCongested()
 	for _, c := range candidates {
-		switch label := screened.Labels[c.id.Label]; {
-		case label.Capacity == 0:
-			c.problem = label.Problem
+		switch {
+		case screened.IsFiltered:
+			c.problem = problemForwarded
+		case screened.Labels[c.id.Label].Capacity == 0:
 		case isCongested:
 			c.problem = problemBackedUp
 		case window == nil || !window.CanStore(c.id.Label): // The label's settings may not be final here yet.
 			c.problem = problemForwarded
 		}
 	}
-	for _, index := range screened.ForwardedIndexes {
-		candidates[index].problem = problemForwarded
+	for _, index := range screened.KnownIndexes {
+		unscreened[index].problem = problemForwarded
 	}
-	return screened.Labels
+	return screening{Labels: screened.Labels}
 }
 
-// appendParcels stores parcels, and has the coordinator sign them. One that it refuses stays on disk until its label is deleted.
-func (w *Worker) appendParcels(parcels []*parcel, deadline time.Time) {
-	if len(parcels) == 0 {
-		return
+// A worker has no index, and has forwarded the IDs that the coordinator knows.
+func (w *Worker) findEntry(protocol.SubmissionID) entry { return entry{} }
+func (w *Worker) canRebatch(protocol.BatchHeader) bool  { return false }
+
+func (w *Worker) submitParcel(p *parcel, deadline time.Time) *wire.Problem {
+	if time.Now().After(deadline) {
+		return problemTimeout
 	}
-	bodies := make([]batchstore.Body, len(parcels))
-	for index, p := range parcels {
-		bodies[index] = p.body
+	result, err := appendMethod.Call(w.ctx, w.layout.Coordinator, p.storedParcel)
+	switch {
+	case err != nil:
+		return ProblemNoLayout
+	case result.IsPaced:
+		return problemPaced
+	case result.Problem != nil:
+		return result.Problem
 	}
-	holders, err := w.holder.StoreBodies(w.ctx, bodies)
-	for _, p := range parcels {
-		result := appendResult{Problem: problemTimeout}
-		if err == nil && time.Now().Before(deadline) {
-			result, err = appendMethod.Call(w.ctx, w.layout.Coordinator, storedParcel{p.body.Key, holders, p.encodedIDs, p.tree.Root()})
-		}
-		switch {
-		case err != nil:
-			refuseAll(p.candidates, ProblemNoLayout)
-		case result.IsForwarded:
-			refuseAll(p.candidates, problemForwarded)
-		case result.Problem != nil:
-			refuseAll(p.candidates, result.Problem)
-		default:
-			for index, c := range p.candidates {
-				c.parcel, c.entry.index = p, index
-			}
-			p.header, p.candidates = result.Header, nil
-			w.distributeRows(p.body, p.encodedIDs)
-			w.workers.Go(func() {
-				defer close(p.isDone)
-				p.result = w.sendParcel(p, deadline)
-			})
-		}
+	for index, c := range p.candidates {
+		c.parcel, c.entry.index = p, index
 	}
+	p.header, p.isDone = result.Header, make(chan struct{})
+	w.distributeRows(batchstore.Body{Key: p.Key, Data: p.Body.data}, p.Body.IDs)
+	w.workers.Go(func() {
+		defer close(p.isDone)
+		p.result = w.sendParcel(p, deadline)
+	})
+	return nil
 }
 
 // sendParcel broadcasts the batch of p, and returns its acks. After a failure, peers fetch it from the coordinator.
@@ -236,7 +160,7 @@ func (w *Worker) sendParcel(p *parcel, deadline time.Time) acksResult {
 	if err != nil {
 		return acksResult{Problem: problemTimeout}
 	}
-	w.config.Broadcast(machine.Encode(batchFrame{roundrecord.SignedBatchHeader{Header: p.header, Signature: signature}, p.body.Data}))
+	w.config.Broadcast(machine.Encode(batchFrame{roundrecord.SignedBatchHeader{Header: p.header, Signature: signature}, p.Body.data}))
 	result, err := acksMethod.Call(ctx, w.layout.Coordinator, acksRequest{tip, time.Until(deadline)})
 	if err != nil {
 		return acksResult{Problem: problemTimeout}
