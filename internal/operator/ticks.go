@@ -21,10 +21,7 @@ const lossRollback store.Loss = "rollback"
 const workerBytesPerIndexByte = 4
 
 // tickHandler passes measurements to the replica at each tick, and its status back. Only the event loop calls it.
-type tickHandler struct {
-	node        *node
-	requestLoad requestLoad
-}
+type tickHandler struct{ node *node }
 
 // reportUsage gives the replica the counters that a diagnosis needs. A coordinator alone would seem idle.
 func (h *tickHandler) reportUsage(r *replica.Replica) {
@@ -72,8 +69,6 @@ func (h *tickHandler) observeStatus(previous, status *replica.Status) {
 		}
 	}
 	n.reporter.observeTick(readiness.Reason)
-	isRoundRunning := len(status.Rounds) > 0
-	parallel.SetServingMode(h.requestLoad.shouldPreferRequests(time.Now(), n.admission.CountRequests(), isRoundRunning))
 }
 
 func hasLoss(status *replica.Status) bool { return status.IsDataLost || status.AbstainThroughRound > 0 }

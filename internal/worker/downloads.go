@@ -39,5 +39,7 @@ func (d *downloads) openFile(key parts.FileKey) (api.File, error) {
 	return file, nil
 }
 
-// IsMixing is called only for a file of openFile, so a reader exists.
-func (d *downloads) IsMixing() bool { return d.reader.Load().IsMixing() }
+func (d *downloads) IsMixing() bool {
+	reader := d.reader.Load()
+	return reader != nil && reader.IsMixing()
+}

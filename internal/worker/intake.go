@@ -47,6 +47,7 @@ func startIntake(
 ) (*intake, error) {
 	scheduler := peers.GetScheduler()
 	i := &intake{batches: batches, sender: batchlink.NewSender(peers, scheduler, nil)}
+	go i.sender.MaintainRoutes()
 	i.config = admission.WorkerConfig{
 		Network: network, Disk: batches, Broadcast: i.sender.Broadcast, GetClientKey: api.GetClientKey, Logger: logger,
 		IsLinkCongested: func() bool { return scheduler.GetRates().IsCongested },
@@ -61,6 +62,7 @@ func startIntake(
 	coordinatorURL, urlErr := url.Parse(config.CoordinatorAPI)
 	listener, listenErr := operatordir.Listen("api_listen", config.APIListen)
 	if err := errors.Join(urlErr, listenErr); err != nil {
+		i.sender.Close()
 		return nil, err
 	}
 	trustedProxies := operatordir.ListPrefixes(config.TrustedProxies)

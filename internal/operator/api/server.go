@@ -12,6 +12,7 @@ import (
 	"net/http"
 	"net/netip"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"petrel.example/petrel/client/wire"
@@ -75,6 +76,7 @@ type Server struct {
 
 	shutdownContext context.Context // Done once Shutdown is called.
 	connections     *connectionTable
+	submitCallCount atomic.Int64 // The calls of submit in progress.
 	runQueue        fairness.RunQueueLimiter
 	documentLocks   *fairLock
 	openFileLocks   *fairLock // The backend may queue an opening for hashing the whole file.
@@ -218,7 +220,7 @@ func (s *Server) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	defer stop()
 	ctx = withClientKey(ctx, identifyClient(request, s.config.TrustedProxies))
 	s.connections.assignClient(ctx)
-	if s.runQueue.YieldProcessor(ctx, GetClientKey(ctx)) != nil {
+	if s.waitForProcessor(ctx) != nil {
 		writeProblem(writer, errQueueTimeout)
 		return
 	}
@@ -241,6 +243,9 @@ func (s *Server) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 // Serve accepts connections on listener. It returns nil after Shutdown.
 func (s *Server) Serve(listener net.Listener) error {
 	listener = meteredListener{listener, s.config.Scheduler}
+	ctx, cancel := context.WithCancel(context.Background())
+	defer cancel()
+	go s.followRequestLoad(ctx)
 	var err error
 	if s.config.TLS != nil {
 		err = s.httpServer.ServeTLS(listener, "", "")

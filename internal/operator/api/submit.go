@@ -136,6 +136,8 @@ func (s *Server) submitAll(ctx context.Context, submissions [][]byte) []wire.Sub
 	if len(parsed) == 0 {
 		return results
 	}
+	s.submitCallCount.Add(1)
+	defer s.submitCallCount.Add(-1)
 	for i, result := range s.submit(ctx, parsed) {
 		if result.Problem != nil {
 			problem := *result.Problem

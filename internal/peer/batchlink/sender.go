@@ -23,14 +23,15 @@ import (
 
 const (
 	path = "/batches"
-	// connection carries nothing else.
-	connection = transport.BulkConnectionCount - 2
 
 	// While it has frames for a peer, a sender asks for its announcement once in refreshInterval.
-	// After maxRouteAge without an answer, frames go to the peer's coordinator.
+	// After a request without an answer, frames go to the peer's coordinator.
 	refreshInterval = time.Second
-	maxRouteAge     = 3 * time.Second
-	requestTimeout  = 3 * time.Second
+	// A worker also asks once in idleRefreshInterval without frames, so that a burst finds open connections.
+	idleRefreshInterval = 10 * time.Second
+	requestTimeout      = 3 * time.Second
+	// maxRouteAge is how long after its last refresh a route is used.
+	maxRouteAge = idleRefreshInterval + refreshInterval + requestTimeout
 
 	// maxInFlightSize limits the frames on their way to or from one peer. A frame counts at least as minFrameWeight.
 	maxInFlightSize = 16 << 20
@@ -54,10 +55,10 @@ type route struct {
 
 	mutex sync.Mutex
 	// layout has no endpoints unless all of them have accepted a request, and none has failed since.
-	layout                   pool.Announcement
-	nextIndex                int
-	confirmTime, refreshTime time.Time
-	isRefreshing             bool
+	layout       pool.Announcement
+	nextIndex    int
+	refreshTime  time.Time
+	isRefreshing bool
 }
 
 // NewSender returns a sender to the peers of client.
@@ -68,6 +69,24 @@ func NewSender(client bulk.EndpointClient, scheduler *link.Scheduler, sendOnStre
 		s.routes[peer] = &route{inFlight: semaphore.NewWeighted(maxInFlightSize), nextIndex: rand.N(pool.MaxWorkerCount)}
 	}
 	return s
+}
+
+// MaintainRoutes keeps connections to the workers of all peers, until Close. A sender without streams needs that,
+// because its frames would otherwise wait for handshakes at the start of a burst, and then all go to the coordinators.
+func (s *Sender) MaintainRoutes() {
+	for ticks := time.Tick(refreshInterval); s.ctx.Err() == nil; {
+		for peer, r := range s.routes {
+			r.mutex.Lock()
+			if len(r.layout.Endpoints) == 0 || time.Since(r.refreshTime) >= idleRefreshInterval {
+				s.startRefresh(peer, r)
+			}
+			r.mutex.Unlock()
+		}
+		select {
+		case <-ticks:
+		case <-s.ctx.Done():
+		}
+	}
 }
 
 // Close cancels the frames in flight.
@@ -113,11 +132,10 @@ func (s *Sender) Send(peer int, frame []byte) {
 func (s *Sender) chooseAddress(peer int, r *route) string {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if !r.isRefreshing && time.Since(r.refreshTime) >= refreshInterval {
-		r.isRefreshing = true
-		go s.refreshRoute(peer, r, r.layout)
+	if time.Since(r.refreshTime) >= refreshInterval {
+		s.startRefresh(peer, r)
 	}
-	if len(r.layout.Endpoints) == 0 || time.Since(r.confirmTime) > maxRouteAge {
+	if len(r.layout.Endpoints) == 0 || time.Since(r.refreshTime) > maxRouteAge {
 		return ""
 	}
 	r.nextIndex++
@@ -127,7 +145,15 @@ func (s *Sender) chooseAddress(peer int, r *route) string {
 func (r *route) setLayout(layout pool.Announcement) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.layout, r.confirmTime = layout, time.Now()
+	r.layout = layout
+}
+
+// startRefresh needs r.mutex.
+func (s *Sender) startRefresh(peer int, r *route) {
+	if !r.isRefreshing {
+		r.isRefreshing = true
+		go s.refreshRoute(peer, r, r.layout)
+	}
 }
 
 // refreshRoute uses a new layout only once it has connections to all its endpoints, so that no batch waits for a handshake.
@@ -135,8 +161,10 @@ func (s *Sender) refreshRoute(peer int, r *route, previous pool.Announcement) {
 	ctx, cancel := context.WithTimeout(s.ctx, requestTimeout)
 	defer cancel()
 	layout, err := bulk.FetchAnnouncement(ctx, s.client, peer)
-	if err == nil && layout.ID != previous.ID {
+	if err != nil || layout.ID != previous.ID {
 		r.setLayout(pool.Announcement{})
+	}
+	if err == nil && layout.ID != previous.ID {
 		_, err = pool.RunTasks(ctx, len(layout.Endpoints), func(_ context.Context, index int) (pool.Empty, error) {
 			return pool.Empty{}, s.postFrame(peer, layout.Endpoints[index].Address, nil)
 		})
@@ -146,9 +174,7 @@ func (s *Sender) refreshRoute(peer int, r *route, previous pool.Announcement) {
 	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if r.isRefreshing, r.refreshTime = false, time.Now(); err == nil {
-		r.confirmTime = r.refreshTime
-	}
+	r.isRefreshing, r.refreshTime = false, time.Now()
 }
 
 func (s *Sender) postFrame(peer int, address string, frame []byte) error {
@@ -158,7 +184,8 @@ func (s *Sender) postFrame(peer int, address string, frame []byte) error {
 	if _, err := flow.Write(ctx, io.Discard, frame); err != nil {
 		return err
 	}
-	response, err := s.client.SendToEndpoint(ctx, http.MethodPost, peer, address, connection, path, bytes.NewReader(frame))
+	body := bytes.NewReader(frame)
+	response, err := s.client.SendToEndpoint(ctx, http.MethodPost, peer, address, transport.BatchConnection, path, body)
 	if err != nil {
 		return err
 	}

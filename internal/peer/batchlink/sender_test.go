@@ -93,3 +93,22 @@ func TestFramesFollowThePeersLayout(t *testing.T) {
 		})
 	}
 }
+
+func TestMaintainedRoutesCarryTheFirstFrames(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		p := &testPeer{frameCounts: map[string]int{}}
+		p.announce("a:1")
+		sender := NewSender(p, nil, nil)
+		defer sender.Close()
+		go sender.MaintainRoutes()
+		for _, address := range []string{"a:1", "b:1"} {
+			p.announce(address)
+			time.Sleep(10 * maxRouteAge)
+			sender.Broadcast([]byte{1})
+			synctest.Wait()
+			if p.frameCounts[address] != 1 {
+				t.Errorf("frames %v, expected one at %s", p.frameCounts, address)
+			}
+		}
+	})
+}

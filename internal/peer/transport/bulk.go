@@ -20,6 +20,8 @@ const (
 	bulkProtocol = "petrel-bulk"
 	// BulkConnectionCount is the number of connections to each peer that a request can choose from.
 	BulkConnectionCount = 16
+	// BatchConnection carries only new batches, and is tuned for latency like the data stream.
+	BatchConnection = BulkConnectionCount - 2
 	// From index FirstPacedConnection on, a response has at most link.PacedStreamWindow bytes in flight.
 	FirstPacedConnection = 9
 	maxHeaderSize        = 16 << 10
@@ -90,12 +92,17 @@ func newHTTPClient(connection int, dial func() (*tls.Conn, error)) *http.Client 
 		Transport: &http.Transport{
 			DialContext: func(context.Context, string, string) (net.Conn, error) {
 				// The pool keeps a connection that outlives its request, so only Close cancels the dial.
-				connection, err := dial()
+				dialled, err := dial()
 				if err != nil {
 					return nil, err
 				}
-				connection.SetDeadline(time.Time{})
-				return connection, nil
+				dialled.SetDeadline(time.Time{})
+				if connection != BatchConnection {
+					return dialled, nil
+				}
+				s := dialled.NetConn().(*socket)
+				s.repeatBBRRestarts()
+				return bulkConnection{dialled, s}, nil
 			},
 			Protocols:              bulkProtocols,
 			HTTP2:                  &config,
@@ -184,8 +191,10 @@ type bulkListener struct {
 
 func (l *bulkListener) addConnection(connection *tls.Conn) error {
 	connection.SetDeadline(time.Time{})
+	s := connection.NetConn().(*socket)
+	s.useDescriptor(func(descriptor int) { growReceiveBuffer(descriptor, dataWindowSize) }) // For BatchConnection.
 	select {
-	case l.connections <- bulkConnection{connection, connection.NetConn().(*socket)}:
+	case l.connections <- bulkConnection{connection, s}:
 		return nil
 	case <-l.done:
 		return net.ErrClosed

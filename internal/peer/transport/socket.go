@@ -4,6 +4,7 @@ import (
 	"net"
 	"sync/atomic"
 	"syscall"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -23,10 +24,18 @@ type socket struct {
 }
 
 // useDescriptor calls use, unless s is closed.
-func (s *socket) useDescriptor(use func(descriptor int)) {
-	if raw, err := s.Conn.(syscall.Conn).SyscallConn(); err == nil {
-		raw.Control(func(descriptor uintptr) { use(int(descriptor)) })
-	}
+func (s *socket) useDescriptor(use func(descriptor int)) (isOpen bool) {
+	raw, err := s.Conn.(syscall.Conn).SyscallConn()
+	return err == nil && raw.Control(func(descriptor uintptr) { use(int(descriptor)) }) == nil
+}
+
+// repeatBBRRestarts calls restartBBR in every bbrRestartInterval, until s is closed.
+func (s *socket) repeatBBRRestarts() {
+	time.AfterFunc(bbrRestartInterval, func() {
+		if isOpen := s.useDescriptor(restartBBR); isOpen {
+			s.repeatBBRRestarts()
+		}
+	})
 }
 
 // limitUnsentBytes makes writes block once little is waiting to be sent. A slow connection then

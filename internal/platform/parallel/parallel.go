@@ -41,8 +41,8 @@ func For(ctx context.Context, taskCount int, run func(worker, index int) error) 
 			defer close(firstWorkerEnded)
 		}
 		for worker == 0 || getWorkerLimit == nil || worker < getWorkerLimit() {
-			if niceness >= BackgroundNiceness && worker > 0 {
-				waitWhileServing(firstWorkerEnded)
+			if niceness >= BackgroundNiceness && int(nextIndex.Load()) < taskCount {
+				waitWhileServing(worker, firstWorkerEnded)
 			}
 			index := int(nextIndex.Add(1) - 1)
 			if index >= taskCount {

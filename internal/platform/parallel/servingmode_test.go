@@ -60,3 +60,24 @@ func TestServingModeKeepsAllWorkersAboveBackgroundPriority(t *testing.T) {
 	}
 	SetServingMode(false)
 }
+
+func TestPauseDelaysEachBackgroundTaskOnlyInTheServingMode(t *testing.T) {
+	defer runtime.GOMAXPROCS(getCoreCount())
+	AddProcessors()
+	SetServingMode(true)
+	const taskCount = 3
+	startTime := time.Now()
+	PauseBackgroundLoops()
+	For(WithNiceness(t.Context(), BackgroundNiceness), taskCount, func(int, int) error {
+		PauseBackgroundLoops()
+		return nil
+	})
+	if duration := time.Since(startTime); duration < taskCount*backgroundPause {
+		t.Errorf("%d tasks took %v, expected a pause of %v before each", taskCount, duration, backgroundPause)
+	}
+
+	SetServingMode(false)
+	defer backgroundPauseEnd.Store(nil)
+	backgroundPauseEnd.Store(new(time.Now().Add(time.Hour)))
+	For(WithNiceness(t.Context(), BackgroundNiceness), taskCount, func(int, int) error { return nil })
+}

@@ -1,4 +1,4 @@
-package operator
+package api
 
 import (
 	"testing"
@@ -19,7 +19,8 @@ func TestRequestsArePreferredOnlyUnderLoadAndBetweenRounds(t *testing.T) {
 		{busyHoldTime / 2, 0, false, true},
 		{busyHoldTime, 0, false, false},
 	} {
-		if load.shouldPreferRequests(startTime.Add(step.elapsed), step.requestCount, step.isRoundRunning) != step.isExpected {
+		isRoundRunning := func() bool { return step.isRoundRunning }
+		if load.shouldPreferRequests(startTime.Add(step.elapsed), step.requestCount, isRoundRunning) != step.isExpected {
 			t.Errorf("wrong result at step %+v", step)
 		}
 	}
