@@ -3,22 +3,25 @@
 package machineusage
 
 import (
+	"fmt"
 	"math"
+	"os"
 	"runtime"
 	"slices"
+	"strconv"
+	"strings"
 	"sync"
 	"syscall"
 	"time"
 
 	"github.com/prometheus/procfs"
-	"github.com/prometheus/procfs/blockdevice"
 	"golang.org/x/sys/unix"
 
 	"petrel.example/petrel/client/wire"
 	"petrel.example/petrel/internal/platform/parallel"
 )
 
-// Meter reads the counters of this process and machine. Those from /proc stay 0 where it is missing.
+// Meter reads the counters of this process and machine. Those from /proc and /sys stay 0 where these are missing.
 type Meter struct {
 	// Paths are the directories whose disks count.
 	Paths []string
@@ -59,42 +62,50 @@ var listAllowedCores = sync.OnceValue(func() []uint64 {
 	return status.CpusAllowedList
 })
 
-// measureCores returns the means over the cores that the process may use.
+// measureCores returns the means over the cores that the process may use. It parses /proc/stat itself, because
+// procfs.Stat takes several times as long, and every process calls it twenty times a second.
 func measureCores() (busySeconds, stolenSeconds float64) {
-	files, err := procfs.NewDefaultFS()
-	if err != nil {
-		return 0, 0
-	}
-	stat, _ := files.Stat()
-	var count float64
-	for index, core := range stat.CPU {
-		if slices.Contains(listAllowedCores(), uint64(index)) {
+	const user, nice, system, irq, softIRQ, steal, ticksPerSecond = 0, 1, 2, 5, 6, 7, 100
+	content, _ := os.ReadFile("/proc/stat")
+	var count, busyTicks, stolenTicks float64
+	for line := range strings.Lines(string(content)) {
+		name, counters, _ := strings.Cut(line, " ")
+		core, err := strconv.ParseUint(strings.TrimPrefix(name, "cpu"), 10, 64)
+		if err == nil && slices.Contains(listAllowedCores(), core) {
+			ticks := parseCounters(counters)
 			count++
-			busySeconds += core.User + core.Nice + core.System + core.IRQ + core.SoftIRQ
-			stolenSeconds += core.Steal
+			busyTicks += ticks[user] + ticks[nice] + ticks[system] + ticks[irq] + ticks[softIRQ]
+			stolenTicks += ticks[steal]
 		}
 	}
-	return busySeconds / max(count, 1), stolenSeconds / max(count, 1)
+	return busyTicks / ticksPerSecond / max(count, 1), stolenTicks / ticksPerSecond / max(count, 1)
 }
 
 // measureDisks returns how long the block devices of paths have had requests in progress, added up.
 func measureDisks(paths []string) (busySeconds float64) {
-	files, err := blockdevice.NewDefaultFS()
-	if err != nil {
-		return 0
-	}
+	const busyMilliseconds = 9
 	var devices []uint64
 	for _, path := range paths {
 		var stat unix.Stat_t
-		if unix.Stat(path, &stat) == nil {
+		if unix.Stat(path, &stat) == nil && !slices.Contains(devices, uint64(stat.Dev)) {
 			devices = append(devices, uint64(stat.Dev))
 		}
 	}
-	disks, _ := files.ProcDiskstats()
-	for _, disk := range disks {
-		if slices.Contains(devices, unix.Mkdev(disk.MajorNumber, disk.MinorNumber)) {
-			busySeconds += float64(disk.IOsTotalTicks) / 1000
-		}
+	for _, device := range devices {
+		content, _ := os.ReadFile(fmt.Sprintf("/sys/dev/block/%d:%d/stat", unix.Major(device), unix.Minor(device)))
+		busySeconds += parseCounters(string(content))[busyMilliseconds] / 1000
 	}
 	return busySeconds
+}
+
+// parseCounters returns the first decimal numbers of line, and 0 for those that it lacks.
+func parseCounters(line string) (counters [10]float64) {
+	index := 0
+	for field := range strings.FieldsSeq(line) {
+		if index < len(counters) {
+			counters[index], _ = strconv.ParseFloat(field, 64)
+		}
+		index++
+	}
+	return counters
 }
