@@ -20,15 +20,15 @@ func addClusterFlags(command *cobra.Command) *localcluster.Options {
 	options.Parameters.RoundDuration, options.Parameters.MinRoundSize = 30*time.Second, 1
 	command.Flags().StringVar(&options.Directory, "dir", "", "cluster directory `DIR` (required)")
 	command.MarkFlagRequired("dir")
-	command.Flags().IntVar(&options.OperatorCount, "operators", 9, "number of operators")
 	command.Flags().IntVar(&options.BasePort, "base-port", 7100, "first of 100 loopback ports, which those of workers follow; 0 selects free ones")
-	addWorkersFlag(command, &options.WorkerCounts)
+	addRosterFlags(command, options)
 	addParameterFlags(command, &options.Parameters)
 	return options
 }
 
-func addWorkersFlag(command *cobra.Command, counts *[]int) {
-	command.Flags().IntSliceVar(counts, "workers", nil,
+func addRosterFlags(command *cobra.Command, options *localcluster.Options) {
+	command.Flags().IntVar(&options.OperatorCount, "operators", 9, "number of operators")
+	command.Flags().IntSliceVar(&options.WorkerCounts, "workers", nil,
 		"`N` worker processes for each operator; a list such as 1,2,4 repeats over them (default in the operator's process)")
 }
 
@@ -137,7 +137,7 @@ All operators are ready, and a round closes every %[1]v. In another terminal, tr
 Each API URL also serves the explorer to a browser.
 Rounds still publish after you kill up to %[5]d operators. Ctrl-C stops the cluster.
 `, cluster.Network.RoundDuration, quoteArgument(cluster.GetNetworkPath()), quoteArgument(cluster.GetIssuerKeyPath()),
-		getProgramName(), (cluster.Network.OperatorCount()-1)/2)
+		getProgramName(), cluster.Network.OperatorCount()-cluster.Network.Quorum())
 	return cluster.Supervise(command.Context(), func(id localcluster.ProcessID, err error) {
 		if err != nil {
 			command.PrintErrf("%s: %v\n", id.Describe(), err)

@@ -12,16 +12,17 @@ import (
 func newDemoCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "demo",
-		Short: "Run and verify one round on nine local operator processes",
-		Long: `Starts nine operator processes, runs key generation, submits over HTTP, shows the
+		Short: "Run and verify one round on local operator processes",
+		Long: `Starts operator processes, runs key generation, submits over HTTP, shows the
 round's stages, verifies it as an outsider and compares the outputs with the payloads.
 The operators use free loopback ports, and a directory under $TMPDIR that is
 deleted at the end.`,
 		Args: cobra.NoArgs,
 	}
 	submissionCount := command.Flags().Int("submissions", 2000, "number of submissions")
-	var workerCounts []int
-	addWorkersFlag(command, &workerCounts)
+	var roster localcluster.Options
+	addRosterFlags(command, &roster)
+	addThresholdFlag(command, &roster.Parameters.Threshold)
 	isKept := command.Flags().Bool("keep", false, "keep the cluster running until interrupted, and print what to try next")
 	isJSON := addJSONFlag(command)
 
@@ -42,11 +43,13 @@ deleted at the end.`,
 		if *submissionCount < 1 || *submissionCount > demo.MaxSubmissionCount {
 			return newUsageError("--submissions %d, expected 1 to %d", *submissionCount, demo.MaxSubmissionCount)
 		}
-		if err := localcluster.ValidateWorkerCounts(workerCounts); err != nil {
+		if err := roster.ValidateRoster(); err != nil {
 			return markUsageError(err)
 		}
 		return demo.Run(command.Context(), demo.Options{
-			SubmissionCount: *submissionCount, WorkerCounts: workerCounts, Progress: command.ErrOrStderr(), HandleResult: handleResult,
+			SubmissionCount: *submissionCount, WorkerCounts: roster.WorkerCounts,
+			OperatorCount: roster.OperatorCount, Threshold: roster.Parameters.Threshold,
+			Progress: command.ErrOrStderr(), HandleResult: handleResult,
 		})
 	}
 	return command

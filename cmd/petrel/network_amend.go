@@ -21,7 +21,7 @@ func newNetworkAmendCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "amend --network FILE",
 		Short: "Print a draft amendment for the operators to approve",
-		Long: `Prints a draft amendment, offline. It takes effect three rounds after a majority
+		Long: `Prints a draft amendment, offline. It takes effect three rounds after a quorum
 of the operators has run "petrel operator approve" on the same draft.`,
 		Example: `  petrel network amend --network network.json --revoke-issuer PUBLIC_KEY > amendment.json
   petrel network amend --network network.json --peer-address 3=mix.example.org:7200 > amendment.json

@@ -65,6 +65,16 @@ func checkAmendmentsAreCurrent(ctx context.Context, source *client.Client, amend
 	return nil
 }
 
+// inheritThreshold keeps a supermajority quorum, so that no successor falls back to a majority unnoticed.
+func inheritThreshold(parameters *protocol.Parameters, predecessor *protocol.Network, operatorCount int) error {
+	if protocol.IsSupermajority(predecessor) && operatorCount != predecessor.OperatorCount() {
+		return fmt.Errorf("the predecessor's threshold is %d of %d; pass --threshold for these %d operators",
+			predecessor.Quorum(), predecessor.OperatorCount(), operatorCount)
+	}
+	parameters.Threshold = predecessor.Threshold
+	return nil
+}
+
 // inheritDurations takes the durations that have no flag from predecessor. If a new network
 // may not have them all, it takes those that it can, and the others keep their defaults.
 func inheritDurations(command *cobra.Command, parameters *protocol.Parameters, predecessor *protocol.Network) {

@@ -73,6 +73,11 @@ func buildProposal(command *cobra.Command, parameters *protocol.Parameters, oper
 	if err != nil {
 		return nil, err
 	}
+	if !command.Flags().Changed("threshold") {
+		if err := inheritThreshold(parameters, predecessor, len(operators)); err != nil {
+			return nil, err
+		}
+	}
 	if err := inheritParameters(command, parameters, predecessor, amendmentsPath); err != nil {
 		return nil, err
 	}

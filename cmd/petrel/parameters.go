@@ -12,6 +12,7 @@ import (
 // addParameterFlags adds a flag for each network parameter, with its value in
 // parameters as the default.
 func addParameterFlags(command *cobra.Command, parameters *protocol.Parameters) {
+	addThresholdFlag(command, &parameters.Threshold)
 	flags := command.Flags()
 	flags.TimeVar(&parameters.GenesisTime, "genesis-time", time.Time{}, []string{time.RFC3339, "2006-01-02 15:04:05Z07:00", "2006-01-02T15:04:05Z0700"}, "RFC 3339 time at which round 1 opens (default now)")
 	flags.DurationVar(&parameters.RoundDuration, "round-duration", parameters.RoundDuration, "time between cutoffs")
@@ -21,6 +22,11 @@ func addParameterFlags(command *cobra.Command, parameters *protocol.Parameters) 
 	flags.DurationVar(&parameters.ReleaseDelay, "release-delay", parameters.ReleaseDelay, "half the wait before decrypting a round that too few operators have confirmed (under seven of nine)")
 	flags.BoolVar(&parameters.OpenAdmission, "open-admission", false, "admit submissions without an issuer signature, which lets anyone flood a round")
 	flags.Var((*publicKeyList)(&parameters.Issuers), "issuer", "public key of an issuer (repeatable)")
+}
+
+func addThresholdFlag(command *cobra.Command, threshold *int) {
+	command.Flags().IntVar(threshold, "threshold", 0, "`Q` operators form a quorum; more than two thirds, "+
+		"such as 9 of 13, are safe at any timing (default a majority)")
 }
 
 // publicKeyList is the value of a repeatable flag that takes an Ed25519 public key.

@@ -22,6 +22,7 @@ func (o *Operator) listenForPeers(
 		Self:           o.keys.Operator(),
 		PrivateKey:     o.options.Directory.IdentityKey,
 		Roster:         transport.NewRoster(o.getSettings(status).Operators),
+		Quorum:         o.network.Quorum(),
 		Scope:          o.network.ID,
 		ListenAddress:  o.options.Directory.Config.PeerListen,
 		Overrides:      o.options.PeerOverrides,

@@ -48,6 +48,7 @@ func startSession(directory *operatordir.WorkerDirectory, setup membership.Setup
 		PrivateKey:        directory.Key,
 		WorkerCertificate: setup.Certificate,
 		Roster:            transport.NewRoster(network.Operators),
+		Quorum:            network.Quorum(),
 		Scope:             network.ID,
 		ListenAddress:     directory.Config.PeerListen,
 		Overrides:         setup.PeerOverrides,

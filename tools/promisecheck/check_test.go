@@ -66,7 +66,7 @@ func publishSubmission(r *record, round int, id submissionID) {
 
 // newValidRecord has three ready operators and three rounds, with firstID in round 1 and carriedID in round 2.
 func newValidRecord() *record {
-	n := &network{GenesisTime: time.Unix(0, 0), RoundSeconds: 600, MinRoundSize: 1}
+	n := &network{GenesisTime: time.Unix(0, 0), RoundSeconds: 600, MinRoundSize: 1, Threshold: 2}
 	r := newRecord(n, 1, 3, io.Discard)
 	for operator := 1; operator <= 3; operator++ {
 		n.Operators = append(n.Operators, rosterEntry{Key: hash(deriveKey(operator).Public().(ed25519.PublicKey))})

@@ -88,7 +88,7 @@ func runCheck(o options) (exitCode int, err error) {
 		return 0, err
 	}
 	n := &network{}
-	if err := json.Unmarshal(networkText, n); err != nil || n.getRoundDuration() <= 0 {
+	if err := json.Unmarshal(networkText, n); err != nil || n.getRoundDuration() <= 0 || n.Threshold <= len(n.Operators)/2 {
 		return 0, errors.Join(fmt.Errorf("%s is not a network file", o.networkPath), err)
 	}
 	if !bytes.HasPrefix(n.CeremonyID[:], []byte("petrel/2/marker\x02")) {

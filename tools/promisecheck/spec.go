@@ -65,6 +65,7 @@ type network struct {
 	GenesisTime  time.Time `json:"genesis_time"`
 	RoundSeconds float64   `json:"round_duration_seconds"`
 	MinRoundSize int       `json:"min_round_size"`
+	Threshold    int
 	Operators    []rosterEntry
 
 	validSignatures sync.Map // The receipts of one batch repeat its signatures.
@@ -227,7 +228,7 @@ func isValidPath(id submissionID, index, count int, path []hash, root hash) bool
 	return len(path) == 0 && node == root
 }
 
-func (n *network) getQuorum() int { return len(n.Operators)/2 + 1 }
+func (n *network) getQuorum() int { return n.Threshold }
 
 func (n *network) getRoundDuration() time.Duration {
 	return time.Duration(n.RoundSeconds * float64(time.Second)).Round(time.Millisecond)
@@ -275,7 +276,11 @@ func (n *network) verifyReceipt(r receipt, id submissionID) error {
 		return errors.New("invalid Merkle path")
 	}
 	batchHash := hashMessage("batch", b.Label, b.Source, b.Lane, b.Sequence, b.Parent, b.Count, b.Root, b.Body)
-	return n.verifySignatures(r.Signatures, n.getQuorum(), ackStatement, b.Label, 0, batchHash)
+	err := n.verifySignatures(r.Signatures, n.getQuorum(), ackStatement, b.Label, 0, batchHash)
+	if isSupermajority := n.getQuorum() > len(n.Operators)/2+1; err != nil && isSupermajority {
+		return n.verifySignatures(r.Signatures, n.getQuorum(), ackStatement, b.Label, 1, batchHash)
+	}
+	return err
 }
 
 func (n *network) hashHeader(h header) hash {

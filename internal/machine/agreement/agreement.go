@@ -20,6 +20,9 @@
 // them received the certificate before leaving its view, and none voted for
 // another value in it.
 //
+// With a supermajority quorum, a commit follows the lock at once. Any two quorums then share
+// an honest operator, so quorum intersection makes this safe at any timing.
+//
 // Early commits are safe at any timing. They show that every honest operator locked the
 // value before leaving the view, and voted for no other in it. With even one missing, that
 // operator and the malicious ones could be a quorum for another value.

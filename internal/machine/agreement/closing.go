@@ -16,6 +16,9 @@ import (
 // A quorum of closes makes every operator close. Once this operator has forwarded them, a
 // timely peer therefore stops acking within Δ, its closing tips arrive within 2Δ, and
 // their batches within Δ plus the batch timeout.
+//
+// With a supermajority quorum, the decided seals always include that of an honest signer of
+// each receipt. The wait then only keeps the seals equal, and ends after Δ.
 
 // EventSealDelayed is the timeline event that names a peer whose closing tips have been
 // missing for longer than a crash can explain, or until the seal's deadline.
@@ -160,8 +163,9 @@ func (i *instance) chooseSealTips() ([]roundrecord.Tip, bool) {
 		return i.host.SealWithoutClose(i.Round), true
 	}
 	hasEnded, isComplete := i.awaitClosingTips()
+	isOverdue := protocol.IsSupermajority(i.env) && i.isForwarded && i.env.Uptime >= i.forwardedAt+i.delta
 	// A seal from before a restart has had its wait.
-	if !hasEnded && !i.sealers.Contains(i.env.Self) {
+	if !hasEnded && !isOverdue && !i.sealers.Contains(i.env.Self) {
 		return nil, false
 	}
 	tips := i.host.SealClosingTips(i.Round, slices.Concat(i.closingTips[:]...), isComplete)

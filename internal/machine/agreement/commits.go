@@ -51,8 +51,8 @@ func (i *instance) receiveCommit(tally commitTally, sender int, commit *Commit) 
 	}
 }
 
-// commit signs the early commit of the current view and, 2Δ later, its commit. Each is
-// stored with the lock, so the lock is on disk before either is sent.
+// commit signs the early commit of the current view and then its commit, 2Δ later unless the quorum is
+// a supermajority. Each is stored with the lock, so the lock is on disk before either is sent.
 func (i *instance) commit() {
 	if !i.isLockedInView() || i.hasConflict() {
 		return
@@ -62,7 +62,7 @@ func (i *instance) commit() {
 	}
 	// The forwarded lock reaches every timely peer within Δ. A conflicting proposal or
 	// a view change that any of them saw before then arrives within another Δ.
-	if i.env.Uptime < i.lockedAt+2*i.delta && !i.canSkipCommitWait() {
+	if !protocol.IsSupermajority(i.env) && i.env.Uptime < i.lockedAt+2*i.delta && !i.canSkipCommitWait() {
 		return
 	}
 	if commit := i.signCommit(i.commits); commit != nil {

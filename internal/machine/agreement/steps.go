@@ -218,7 +218,7 @@ func (i *instance) getViewDeadline() time.Duration {
 		// A timely leader gets the forwarded view proof within Δ, and answers within another Δ.
 		timeout = 2*i.delta + viewTimeoutMargin/2
 	}
-	factor := 1 + max(0, i.timeoutCount-(i.env.Quorum()-1))
+	factor := 1 + max(0, i.timeoutCount-i.env.GetMaxFaultCount())
 	return start + time.Duration(factor)*timeout
 }
 

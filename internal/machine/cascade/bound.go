@@ -14,7 +14,7 @@ const (
 
 // MixAssumptions are the conditions under which GetMixBound holds.
 type MixAssumptions struct {
-	Quorum int
+	OperatorCount, Quorum int
 	// Step and Stall are the longest that an honest operator uses in a late round.
 	Step, Stall  time.Duration
 	MessageDelay time.Duration
@@ -34,7 +34,8 @@ func (b MixBound) GetTotal() time.Duration {
 // GetMixBound returns the bound for a first attempt with a quorum of honest shufflers and maliciousCount malicious
 // ones.
 func GetMixBound(assumed MixAssumptions, maliciousCount int) (bound MixBound) {
-	t := timing.Timing{Step: assumed.Step, Stall: assumed.Stall, MaxFaultCount: assumed.Quorum - 1, IsLate: true}
+	t := timing.Timing{Step: assumed.Step, Stall: assumed.Stall, IsLate: true,
+		MaxFaultCount: assumed.OperatorCount - assumed.Quorum}
 	gossipTime := t.GetStatusInterval() + 2*assumed.MessageDelay
 	proofTime, fileTime, verificationTime := timing.ProofStepCount*t.Step, t.GetQueueTime()+t.Step,
 		verificationStepCount*t.Step

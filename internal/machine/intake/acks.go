@@ -26,10 +26,15 @@ const (
 // ackCollection is the acks of one batch, until those with one target form a quorum.
 type ackCollection struct {
 	nonce uint64
-	acks  []protocol.Signature
-	// signers holds the signers for the label as the target, and those for the next round.
-	signers   [2]machine.OperatorSet
+	// tallies holds the acks for the label as the target, and those for the next round.
+	tallies   [2]ackTally
 	startTime time.Duration // A value of Env.Monotonic.
+}
+
+// ackTally is the acks of one batch that count for one target.
+type ackTally struct {
+	acks    []protocol.Signature
+	signers machine.OperatorSet
 }
 
 // findCollection returns the collection for tip, or nil if there is none or it has expired.
@@ -103,14 +108,23 @@ func (m *Machine) chooseTarget(held *batch) (target uint64, isAllowed bool) {
 	case m.isAbstaining || held.Endorser != m.env.Self || !window.CanAck(label, m.env.Wall):
 		return 0, false
 	case held.isInInputSet:
-		return AnyTarget, true
+		return m.getUnconditionalTarget(label), true
 	case !m.hasCover(label):
 		m.isAckWaiting = true
 		return 0, false
 	case !m.env.Configuration.Settings(label).IsOnTimeEnforced:
-		return AnyTarget, true
+		return m.getUnconditionalTarget(label), true
 	}
 	return window.GetTarget(label), true
+}
+
+// getUnconditionalTarget returns the target of an ack that either round would honor. A signed target
+// names one round, so it is the later one, which the acks of all other operators reach too.
+func (m *Machine) getUnconditionalTarget(label uint64) uint64 {
+	if protocol.IsSupermajority(m.env) {
+		return label + 1
+	}
+	return AnyTarget
 }
 
 // sendAck acks held to recipient if the quota, the window, the cover and the holders allow it. This
@@ -124,33 +138,37 @@ func (m *Machine) sendAck(recipient int, held *batch, nonce uint64) {
 	if !isAllowed || recipient == m.env.Self && !m.lacksOneAck(held.tip, target) {
 		return
 	}
+	ack := Ack{Tip: held.tip, Nonce: nonce, Target: target}
 	if held.ack == nil {
-		held.ack = new(m.env.Keys.Sign(held.tip.AckStatement()))
 		held.IsAcked, m.unstoredAudits = true, append(m.unstoredAudits, held)
 		m.labels[held.tip.Label].addClosing(held)
 	}
-	if ack := (Ack{held.tip, *held.ack, nonce, target}); recipient == m.env.Self {
+	if statement := ack.Statement(m.env); held.ack == nil || held.ackSlot != statement.Slot {
+		held.ack, held.ackSlot = new(m.env.Keys.Sign(statement)), statement.Slot
+	}
+	ack.Signature = *held.ack
+	if recipient == m.env.Self {
 		m.handleAck(recipient, ack)
 	} else {
 		m.env.Send(recipient, ack)
 	}
 }
 
-// selectSigners returns the part of c.signers for which an ack of label with target counts.
-func (c *ackCollection) selectSigners(label, target uint64) []machine.OperatorSet {
-	switch target {
-	case AnyTarget:
-		return c.signers[:]
-	case label, label + 1:
-		return c.signers[target-label:][:1]
+// selectTallies returns the part of collection.tallies for which an ack of label with target counts.
+func (m *Machine) selectTallies(collection *ackCollection, label, target uint64) []ackTally {
+	switch {
+	case target == label, target == label+1:
+		return collection.tallies[target-label:][:1]
+	case target == AnyTarget && !protocol.IsSupermajority(m.env):
+		return collection.tallies[:]
 	}
 	return nil
 }
 
 func (m *Machine) lacksOneAck(tip roundrecord.Tip, target uint64) bool {
 	collection := m.findCollection(tip)
-	return collection != nil && slices.ContainsFunc(collection.selectSigners(tip.Label, target), func(signers machine.OperatorSet) bool {
-		return signers.Len() == m.env.Quorum()-1
+	return collection != nil && slices.ContainsFunc(m.selectTallies(collection, tip.Label, target), func(t ackTally) bool {
+		return t.signers.Len() == m.env.Quorum()-1
 	})
 }
 
@@ -160,17 +178,20 @@ func (m *Machine) handleAck(sender int, ack Ack) {
 	if collection == nil || ack.Nonce != collection.nonce || ack.Signature.Operator != sender {
 		return
 	}
-	if !(collection.signers[0] | collection.signers[1]).Contains(sender) {
-		if collection.selectSigners(ack.Tip.Label, ack.Target) == nil ||
-			sender != m.env.Self && m.env.Keys.Verify(ack.Tip.AckStatement(), ack.Signature) != nil {
-			return
-		}
-		collection.acks = append(collection.acks, ack.Signature)
+	tallies := m.selectTallies(collection, ack.Tip.Label, ack.Target)
+	isNew := slices.ContainsFunc(tallies, func(t ackTally) bool { return !t.signers.Contains(sender) })
+	if isNew && sender != m.env.Self && m.env.Keys.Verify(ack.Statement(m.env), ack.Signature) != nil {
+		return
 	}
-	signers := collection.selectSigners(ack.Tip.Label, ack.Target)
-	for index := range signers {
-		if signers[index].Add(sender); signers[index].Len() == m.env.Quorum() {
-			m.issueReceipts(ack.Tip, slices.DeleteFunc(collection.acks, func(s protocol.Signature) bool { return !signers[index].Contains(s.Operator) }))
+	for index := range tallies {
+		tally := &tallies[index]
+		if tally.signers.Contains(sender) {
+			continue
+		}
+		tally.signers.Add(sender)
+		tally.acks = append(tally.acks, ack.Signature)
+		if len(tally.acks) == m.env.Quorum() {
+			m.issueReceipts(ack.Tip, tally.acks)
 			return
 		}
 	}

@@ -18,6 +18,8 @@ import (
 //   - the replication timeout has passed, in which peers were asked to fetch it at once.
 //
 // The timeout is needed because the peers that do not answer may be the malicious ones.
+//
+// With a supermajority quorum no ack waits, because every receipt has an honest signer in any quorum.
 
 const (
 	// MaxReplicationTimeout is the longest time by which an ack follows the announcement of its batch.
@@ -56,7 +58,7 @@ type holderState struct {
 
 // isReplicated reports whether the acks of held need wait for no more holders.
 func (m *Machine) isReplicated(held *batch) bool {
-	if held.IsAcked || held.isInInputSet || held.hasWaitEnded {
+	if held.IsAcked || held.isInInputSet || held.hasWaitEnded || protocol.IsSupermajority(m.env) {
 		return true
 	}
 	holders, source := held.holders, held.Batch.Header.Source

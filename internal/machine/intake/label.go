@@ -27,7 +27,8 @@ type batch struct {
 	// parent is set once the batch is held. It is nil at sequence 0.
 	parent *batch
 	// ack caches this operator's signature, so that repeated requests cost none.
-	ack *protocol.Signature
+	ack     *protocol.Signature
+	ackSlot uint64 // The slot that ack signs.
 	// descendantEndorsers holds the Endorser of each endorsed descendant.
 	descendantEndorsers machine.OperatorSet
 	// searchFrom is the ancestor at which findMissing continues. The batches between are stored.

@@ -14,12 +14,21 @@ type Ack struct {
 	// after the collection started.
 	Nonce uint64
 	// Target is the round that the sender can fill to its minimum: the batch's label, the next
-	// round, or AnyTarget. It is not signed, so receipts do not show it.
+	// round, or AnyTarget. Only a supermajority network signs it.
 	Target uint64 `cbor:",omitempty"`
 }
 
+// Statement returns what a.Signature signs in a network with the quorums of system.
+func (a Ack) Statement(system protocol.QuorumSystem) protocol.Statement {
+	statement := a.Tip.AckStatement()
+	if protocol.IsSupermajority(system) {
+		statement.Slot = a.Target - a.Tip.Label
+	}
+	return statement
+}
+
 // AnyTarget is the target of an ack that counts for both rounds: its batch is all in a
-// decided input set, or has a label without IsOnTimeEnforced.
+// decided input set, or has a label without IsOnTimeEnforced. A supermajority network never uses it.
 const AnyTarget = 0
 
 // CollectionID names one attempt of an entry to collect the acks of a batch.

@@ -116,7 +116,8 @@ func (m *Machine) getQuotaCount(account int, header protocol.BatchHeader) int {
 	case account < 0:
 		return 1
 	case isAgreeing && !m.isAwaitingClosingTips():
-		return m.env.Quorum() << min((m.env.Uptime-m.agreementStartTime)/quotaDoublingInterval, maxQuotaDoublings)
+		doublingCount := min((m.env.Uptime-m.agreementStartTime)/quotaDoublingInterval, maxQuotaDoublings)
+		return (m.env.GetMaxFaultCount() + 1) << doublingCount
 	}
 	return 0
 }

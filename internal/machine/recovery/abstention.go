@@ -56,7 +56,7 @@ func (m *Machine) isTipMissing(tip roundrecord.Tip) bool {
 }
 
 // estimateOpenRound returns the open round by the local clock, limited to the range
-// of the peers' reports: at least what a quorum reports, and at most what any does.
+// of the peers' reports: at least what more peers report than can be faulty, and at most what any does.
 func (m *Machine) estimateOpenRound() uint64 {
 	var reports []uint64
 	for operator, peer := range m.peers {
@@ -65,5 +65,6 @@ func (m *Machine) estimateOpenRound() uint64 {
 		}
 	}
 	slices.Sort(reports)
-	return min(max(m.env.Network.OpenRound(m.env.Wall), reports[len(reports)-m.env.Quorum()]), reports[len(reports)-1])
+	last := len(reports) - 1
+	return min(max(m.env.Network.OpenRound(m.env.Wall), reports[last-m.env.GetMaxFaultCount()]), reports[last])
 }

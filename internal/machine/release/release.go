@@ -13,6 +13,8 @@
 //   - This process has forwarded its decision and then listened for twice the release
 //     delay. That is a round trip to the other side of a fork, which may have released
 //     at once. Its decision or header then arrives and halts this operator.
+//
+// With a supermajority quorum no timing can cause a fork, so the decision itself releases a round.
 package release
 
 import (
@@ -100,6 +102,9 @@ func (m *Machine) IsReleased(number uint64) bool {
 	r := m.rounds[number]
 	if r == nil || !r.isDecided {
 		return false
+	}
+	if protocol.IsSupermajority(m.env) {
+		return true
 	}
 	operatorCount, confirmationCount := m.env.OperatorCount(), len(r.signatures[r.inputRoot])
 	maxFaultCount := (operatorCount - 1) / 2

@@ -9,7 +9,10 @@ import (
 )
 
 // BoundAssumptions describes a round of 60,000 rows on the reference cluster.
-var BoundAssumptions = cascade.MixAssumptions{Quorum: 5, Step: cascade.MaxLateStep, Stall: 375 * time.Millisecond, MessageDelay: 100 * time.Millisecond}
+var BoundAssumptions = cascade.MixAssumptions{
+	OperatorCount: 9, Quorum: 5,
+	Step: cascade.MaxLateStep, Stall: 375 * time.Millisecond, MessageDelay: 100 * time.Millisecond,
+}
 
 // GetDecisionBound returns the longest time from a cutoff to its decision, if malicious operators accept that
 // failedViewCount of them are excluded for their views and, with hasSealDelayer, one for its closing tips.
@@ -21,7 +24,7 @@ func GetDecisionBound(parameters protocol.Parameters, hasSealDelayer bool, faile
 
 // GetRoundBound returns the longest time from a cutoff to publication with four malicious operators, under BoundAssumptions.
 func GetRoundBound(parameters protocol.Parameters) (bound time.Duration) {
-	maxMaliciousCount := BoundAssumptions.Quorum - 1
+	maxMaliciousCount := BoundAssumptions.OperatorCount - BoundAssumptions.Quorum
 	for delayerCount := range maxMaliciousCount + 1 {
 		mix := cascade.GetMixBound(BoundAssumptions, maxMaliciousCount-delayerCount)
 		decisionTime := max(GetDecisionBound(parameters, false, delayerCount), cascade.LateRoundAge)

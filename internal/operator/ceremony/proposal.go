@@ -92,12 +92,17 @@ func ListProposalWarnings(proposal *protocol.NetworkProposal, now time.Time) (wa
 	missedCount := countMissedRounds(proposal.Parameters, now)
 	addWarning(age > time.Hour || missedCount > maxMissedRoundCount, "genesis_time %s is in the past: the operators will first publish %d empty rounds", genesisText, missedCount)
 	addWarning(age < -maxGenesisDistance, "genesis_time %s is %.0f days in the future, and no submission is accepted before it", genesisText, -age.Hours()/24)
-	addWarning(proposal.OperatorCount()%2 == 0, "%d operators tolerate no more faults than %d", proposal.OperatorCount(), proposal.OperatorCount()-1)
-	addWarning(proposal.RoundDuration < 2*proposal.ReleaseDelay, "round_duration %v is less than twice release_delay %v, so publication can lag by a whole round when operators are down",
+	isMajority := !protocol.IsSupermajority(proposal)
+	addWarning(proposal.Quorum() == proposal.OperatorCount(),
+		"threshold %d needs every operator, so rounds stop while any one is down", proposal.Quorum())
+	addWarning(isMajority && proposal.OperatorCount()%2 == 0,
+		"%d operators tolerate no more faults than %d", proposal.OperatorCount(), proposal.OperatorCount()-1)
+	addWarning(isMajority && proposal.RoundDuration < 2*proposal.ReleaseDelay,
+		"round_duration %v is less than twice release_delay %v, so publication can lag by a whole round when operators are down",
 		proposal.RoundDuration, proposal.ReleaseDelay)
 	timingErr := CheckTiming(proposal.Parameters)
 	addWarning(timingErr != nil, "key generation will refuse this proposal: %v", timingErr)
-	addWarning(timingErr == nil && replica.GetRoundBound(proposal.Parameters) > publicationDeadline,
+	addWarning(isMajority && timingErr == nil && replica.GetRoundBound(proposal.Parameters) > publicationDeadline,
 		"with release_delay %v and max_message_delay %v, malicious operators may delay a round beyond %g s", proposal.ReleaseDelay, proposal.MaxMessageDelay, publicationDeadline.Seconds())
 	addWarning(proposal.MinRoundSize == 1, "min_round_size 1 lets a lone submission be published, which links it to its sender")
 	for _, operator := range proposal.Operators {

@@ -60,10 +60,11 @@ type PeerRate struct {
 
 // Controller turns the measurements of one link into Rates.
 type Controller struct {
-	capacity   *capacityEstimator
-	peerLimits []peerLimit // By peer.
-	lossMeters []lossMeter // By peer.
-	rates      Rates
+	maxFaultCount int
+	capacity      *capacityEstimator
+	peerLimits    []peerLimit // By peer.
+	lossMeters    []lossMeter // By peer.
+	rates         Rates
 
 	deliveredSize                  int64 // Acknowledged by peers, or admitted for clients.
 	replyRate, receivedBatchRate   float64
@@ -71,13 +72,15 @@ type Controller struct {
 	congestedAt                    time.Time
 }
 
-// NewController returns a controller that assumes InitialCapacity.
-func NewController(operatorCount int) *Controller {
+// NewController returns a controller that assumes InitialCapacity, and that at most maxFaultCount peers
+// are down or lie.
+func NewController(operatorCount, maxFaultCount int) *Controller {
 	c := &Controller{
-		capacity:   newCapacityEstimator(),
-		peerLimits: make([]peerLimit, operatorCount+1),
-		lossMeters: make([]lossMeter, operatorCount+1),
-		rates:      Rates{Total: InitialCapacity, Peers: make([]PeerRate, operatorCount+1)},
+		maxFaultCount: maxFaultCount,
+		capacity:      newCapacityEstimator(),
+		peerLimits:    make([]peerLimit, operatorCount+1),
+		lossMeters:    make([]lossMeter, operatorCount+1),
+		rates:         Rates{Total: InitialCapacity, Peers: make([]PeerRate, operatorCount+1)},
 	}
 	c.updateSpareCapacity()
 	return c
@@ -177,10 +180,9 @@ func findSharedValue[Entry any, Value cmp.Ordered](
 	for _, entry := range entriesByPeer {
 		values = append(values, getValue(entry))
 	}
-	maxFaultCount := (c.getOperatorCount() - 1) / 2
-	if len(values) == 0 || len(values)+measurement.DisconnectedCount <= maxFaultCount {
+	if len(values) == 0 || len(values)+measurement.DisconnectedCount <= c.maxFaultCount {
 		return shared
 	}
 	slices.Sort(values)
-	return values[max(len(values)-1-maxFaultCount, 0)]
+	return values[max(len(values)-1-c.maxFaultCount, 0)]
 }

@@ -17,7 +17,9 @@ type testController struct {
 	now time.Time
 }
 
-func newTestController() *testController { return &testController{NewController(9), time.Unix(0, 0)} }
+func newTestController() *testController {
+	return &testController{NewController(9, 4), time.Unix(0, 0)}
+}
 
 func (c *testController) addMeasurement(measurement Measurement) {
 	c.now = c.now.Add(SampleInterval)

@@ -1,6 +1,7 @@
 package link
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sync"
@@ -8,6 +9,7 @@ import (
 	"time"
 
 	"petrel.example/petrel/internal/peer/congestion"
+	"petrel.example/petrel/protocol"
 )
 
 const (
@@ -30,6 +32,7 @@ const (
 type Config struct {
 	Self          int // This operator's roster index, from 1.
 	OperatorCount int
+	Quorum        int // 0 for a majority.
 	// Measure is called by one goroutine.
 	Measure func() congestion.Measurement
 }
@@ -86,9 +89,10 @@ func (s *Scheduler) findNextPeer(class Class) (int, bool) {
 
 // NewScheduler returns a scheduler that assumes congestion.InitialCapacity until MeasureCapacity runs.
 func NewScheduler(config Config) *Scheduler {
+	quorum := cmp.Or(config.Quorum, protocol.ComputeMajority(config.OperatorCount))
 	s := &Scheduler{
 		config:      config,
-		controller:  congestion.NewController(config.OperatorCount),
+		controller:  congestion.NewController(config.OperatorCount, config.OperatorCount-quorum),
 		peerBuckets: make([]peerBucket, config.OperatorCount+1),
 	}
 	s.rates.Store(new(s.controller.GetRates()))

@@ -71,6 +71,7 @@ type Config struct {
 	WorkerCertificate []byte
 	// Roster holds operator i, including Self, at Roster[i-1].
 	Roster []Peer
+	Quorum int // 0 for a majority.
 	// Scope is the network ID or, in key generation, the proposal fingerprint.
 	// Peers with another scope are refused.
 	Scope         [32]byte
@@ -143,7 +144,9 @@ func Listen(config Config) (*Transport, error) {
 		failure:     make(chan error, 1),
 	}
 	t.context, t.cancel = context.WithCancel(context.Background())
-	t.scheduler = link.NewScheduler(link.Config{Self: config.Self, OperatorCount: len(config.Roster), Measure: t.measureLink})
+	t.scheduler = link.NewScheduler(link.Config{
+		Self: config.Self, OperatorCount: len(config.Roster), Quorum: config.Quorum, Measure: t.measureLink,
+	})
 	t.mux.HandleFunc("GET "+clockPath, t.serveClock)
 	t.bulk = &bulkListener{Listener: listener, connections: make(chan net.Conn), done: t.context.Done()}
 	for offset, member := range config.Roster {

@@ -24,18 +24,17 @@ import (
 // MaxSubmissionCount is the highest value of Options.SubmissionCount.
 const MaxSubmissionCount = protocol.MaxRoundSizeLimit / 2
 
-const (
-	operatorCount = 9
-	// maxAttemptCount bounds the restarts with longer rounds on a machine that has
-	// become slower since it was measured.
-	maxAttemptCount = 3
-)
+// maxAttemptCount bounds the restarts with longer rounds on a machine that has
+// become slower since it was measured.
+const maxAttemptCount = 3
 
 var errCutoffPassed = errors.New("round 1 closed before all submissions had receipts")
 
 // Options describes a demo.
 type Options struct {
-	SubmissionCount int   // From 1 to MaxSubmissionCount.
+	SubmissionCount int // From 1 to MaxSubmissionCount.
+	OperatorCount   int
+	Threshold       int   // As in protocol.Parameters.
 	WorkerCounts    []int // As in localcluster.Options.
 	// Progress receives a line for each stage and event.
 	Progress io.Writer
@@ -51,7 +50,7 @@ type Report struct {
 	ShuffleCount    int    `json:"shuffle_count"`
 	// SubmitSeconds runs from the first request until all receipts are verified.
 	SubmitSeconds float64 `json:"submit_seconds"`
-	// CutoffToPublishSeconds ends when a majority of the operators serves the round.
+	// CutoffToPublishSeconds ends when a quorum of the operators serves the round.
 	CutoffToPublishSeconds float64 `json:"cutoff_to_publish_seconds"`
 	// VerifySeconds does not include the download of the transcript.
 	VerifySeconds       float64 `json:"verify_seconds"`
@@ -76,8 +75,9 @@ type demo struct {
 // have exited and their data is deleted.
 func Run(ctx context.Context, options Options) error {
 	log := &progressLog{options.Progress, time.Now()}
-	log.printHeading("Petrel demo: %d operators mix %d submissions on this machine (%s kernel)", operatorCount, options.SubmissionCount, group.GetKernelName())
-	roundDuration, err := ChooseRoundDuration(options.SubmissionCount, operatorCount)
+	log.printHeading("Petrel demo: %d operators mix %d submissions on this machine (%s kernel)",
+		options.OperatorCount, options.SubmissionCount, group.GetKernelName())
+	roundDuration, err := ChooseRoundDuration(options.SubmissionCount, options.OperatorCount)
 	if err != nil {
 		return err
 	}
@@ -100,16 +100,19 @@ func (d *demo) runCluster(ctx context.Context, options Options, roundDuration ti
 	defer func() { err = errors.Join(err, directory.Remove()) }()
 
 	d.printHeading("\n1. Generate the key")
+	parameters := newParameters(options.SubmissionCount, roundDuration)
+	parameters.Threshold = options.Threshold
 	d.cluster, err = localcluster.Open(ctx, localcluster.Options{
 		Directory: directory.Path, InheritedFiles: []*os.File{directory.Lease},
-		OperatorCount: operatorCount, WorkerCounts: options.WorkerCounts,
-		Parameters: newParameters(options.SubmissionCount, roundDuration),
+		OperatorCount: options.OperatorCount, WorkerCounts: options.WorkerCounts,
+		Parameters: parameters,
 	})
 	if err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, d.cluster.Close()) }()
-	d.printEvent("%d processes made one key together: any %d can decrypt, and none ever holds it", operatorCount, d.cluster.Network.Quorum())
+	d.printEvent("%d processes made one key together: any %d can decrypt, and none ever holds it",
+		options.OperatorCount, d.cluster.Network.Quorum())
 
 	// The round duration already reflects the size of the job and the speed of the machine.
 	timeout := 3*time.Minute + 20*roundDuration

@@ -90,7 +90,7 @@ func describeEvent(event wire.Event) string {
 	case timeline.EventGateOpened:
 		return "every shuffle is verified back to the agreed inputs, so decryption may start"
 	case timeline.EventDecrypted:
-		return "the shares of a majority decrypted the last list"
+		return "the shares of a quorum decrypted the last list"
 	}
 	return ""
 }

@@ -1,6 +1,7 @@
 package localcluster
 
 import (
+	"cmp"
 	"context"
 	"crypto/ed25519"
 	"errors"
@@ -43,12 +44,20 @@ type Options struct {
 	InheritedFiles []*os.File
 }
 
-// Validate checks the options for a new cluster.
-func (o Options) Validate() error {
+// ValidateRoster checks the number of operators, the threshold, and the workers or hosts.
+func (o Options) ValidateRoster() error {
 	if o.OperatorCount < protocol.MinOperatorCount || o.OperatorCount > MaxOperatorCount {
 		return fmt.Errorf("%d operators, expected %d to %d", o.OperatorCount, protocol.MinOperatorCount, MaxOperatorCount)
 	}
-	if err := o.validateHosts(); err != nil {
+	if o.Parameters.Threshold == 0 {
+		return o.validateHosts()
+	}
+	return cmp.Or(protocol.ValidateThreshold(o.Parameters.Threshold, o.OperatorCount), o.validateHosts())
+}
+
+// Validate checks the options for a new cluster.
+func (o Options) Validate() error {
+	if err := o.ValidateRoster(); err != nil {
 		return err
 	}
 	if maxBasePort := 1<<16 - PortCount - o.countPoolPorts(o.OperatorCount); o.BasePort < 0 || o.BasePort > maxBasePort {
