@@ -12,9 +12,10 @@ import (
 
 // An operator withdraws from the first epoch if it needs over maxOwnRoundTime for the round, and a quorum is
 // minQuorumSpeedup times as fast. A machine of the reference cluster needs that time for about maxRowsPerWorker rows.
+// A pool with one worker at half speed delays a round by less than a shuffle is worth.
 const (
 	maxOwnRoundTime  = time.Minute
-	minQuorumSpeedup = 2
+	minQuorumSpeedup = 3
 )
 
 // accuser signs this operator's accusations.
@@ -95,7 +96,8 @@ func (a *accuser) predictDelay(operator int) (delay float64, isSlow bool) {
 // operators cannot make that true of an operator whose capacity suffices for the round.
 func (a *accuser) isUndersized() bool {
 	rowTime := a.peers.GetOwnRowTime()
-	return time.Duration(a.input.RowCount)*rowTime > maxOwnRoundTime && rowTime >= minQuorumSpeedup*a.peers.GetRowTime()
+	return time.Duration(a.input.RowCount)*rowTime > maxOwnRoundTime && rowTime >= minQuorumSpeedup*a.peers.GetRowTime() &&
+		a.meter.IsSelfTestConclusive()
 }
 
 // leavesQuorum reports whether enough shufflers would remain without operator.

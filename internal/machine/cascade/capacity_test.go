@@ -6,6 +6,7 @@ import (
 
 	"petrel.example/petrel/internal/machine/cascade/exclusion"
 	"petrel.example/petrel/internal/machine/cascade/job"
+	"petrel.example/petrel/internal/machine/cascade/measurement"
 	"petrel.example/petrel/internal/machine/cascade/timing"
 	"petrel.example/petrel/internal/machine/cascade/workspace"
 	"petrel.example/petrel/protocol"
@@ -30,13 +31,18 @@ func TestOnlyAnUndersizedOperatorWithdraws(t *testing.T) {
 	for name, test := range map[string]struct {
 		rowCount      int
 		quorumRowTime time.Duration
+		selfTestCount int
 		expected      bool
 	}{
-		"undersized":      {6_000_000, ownRowTime / 4, true},
-		"large enough":    {2_000_000, 1, false},
-		"like the quorum": {6_000_000, ownRowTime * 2 / 3, false},
+		"undersized":     {6_000_000, ownRowTime / 4, measurement.ConclusiveSelfTestCount, true},
+		"large enough":   {2_000_000, 1, measurement.ConclusiveSelfTestCount, false},
+		"half the speed": {6_000_000, ownRowTime / 2, measurement.ConclusiveSelfTestCount, false},
+		"few self-tests": {6_000_000, ownRowTime / 4, 3, false},
 	} {
 		f := newFixture()
+		for range test.selfTestCount {
+			f.meter.ObserveSelfTest()
+		}
 		f.ownRowTime, f.rowTime = ownRowTime, test.quorumRowTime
 		if hasWithdrawn := f.decideRound(test.rowCount).accuser.hasAccused(1); hasWithdrawn != test.expected {
 			t.Errorf("%s: hasWithdrawn is %t, expected %t", name, hasWithdrawn, test.expected)

@@ -10,8 +10,6 @@ import (
 )
 
 const (
-	// The self-test is a small job on the threads that mix. The cascade measures only before large rounds.
-	selfTestInterval = 5 * time.Second
 	// selfTestRound is the DiagnosedRound of a self-test. No diagnosis has it.
 	selfTestRound = math.MaxUint64
 	// A round is in a backlog once the next one has been waiting for minBacklogTime.
@@ -44,7 +42,7 @@ func (r *Replica) checkSlowness() {
 	// A round's own jobs would delay the self-test. In a backlog, some round is always being mixed.
 	isMixing := r.inputSets[r.publishedRound+1].Count > 0
 	hasBacklog := r.env.Wall.Sub(r.env.Network.Cutoff(r.publishedRound+2)) >= minBacklogTime
-	if !s.isSelfTestRunning && (!isMixing || hasBacklog) && now >= s.selfTestStartTime+selfTestInterval {
+	if !s.isSelfTestRunning && (!isMixing || hasBacklog) && now >= s.selfTestStartTime+s.speed.getSelfTestInterval() {
 		s.isSelfTestRunning, s.selfTestStartTime = true, now
 		r.env.Start(job.MeasureSpeed{RowCount: s.speed.getSelfTestRowCount(), DiagnosedRound: selfTestRound, UsesAllWorkers: true})
 	}
@@ -73,6 +71,7 @@ func (r *Replica) endSelfTest(result machine.Result) bool {
 		return false
 	}
 	r.slowness.isSelfTestRunning = false
+	r.cascade.GetMeter().ObserveSelfTest()
 	r.slowness.speed.addSample(measured.RowDecodeTime, r.env.Uptime)
 	r.detector.SetRowTime(r.slowness.speed.getRowTime(r.env.OperatorCount()))
 	return true

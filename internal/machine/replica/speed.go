@@ -3,9 +3,17 @@ package replica
 import (
 	"cmp"
 	"time"
+
+	"petrel.example/petrel/internal/machine/cascade/measurement"
 )
 
 const (
+	// The self-test is a small job on the threads that mix. The cascade measures only before large rounds.
+	selfTestInterval = 5 * time.Second
+	// The first self-tests of a pool follow each other closely. Each gives the next one more rows, and a
+	// burst that began before they had enough would leave the pool's speed far too low.
+	initialSelfTestInterval = 250 * time.Millisecond
+
 	// A self-test has enough rows for selfTestDuration, so that starting its threads and calling the workers hardly count.
 	selfTestDuration    = 16 * time.Millisecond
 	minSelfTestRowCount = 256
@@ -24,6 +32,7 @@ const (
 // It keeps the fastest, because the others shared the cores with intake or with a round.
 type speedMeter struct {
 	workerCount int
+	sampleCount int // Since workerCount last grew.
 	period      int64
 	// decodeTimes holds the least time for a row in period and in the one before. 0 means none.
 	decodeTimes [2]time.Duration
@@ -36,10 +45,14 @@ func (m *speedMeter) setWorkerCount(workerCount int) {
 			m.decodeTimes[index] = m.decodeTimes[index] * time.Duration(m.workerCount) / time.Duration(workerCount)
 		}
 	}
+	if workerCount > m.workerCount {
+		m.sampleCount = 0
+	}
 	m.workerCount = cmp.Or(workerCount, m.workerCount)
 }
 
 func (m *speedMeter) addSample(decodeTime, uptime time.Duration) {
+	m.sampleCount++
 	if period := int64(uptime / speedPeriod); period != m.period {
 		m.period, m.decodeTimes = period, [2]time.Duration{0, m.decodeTimes[0]}
 	}
@@ -58,4 +71,11 @@ func (m *speedMeter) getRowTime(operatorCount int) time.Duration {
 func (m *speedMeter) getSelfTestRowCount() int {
 	rowCount := int(selfTestDuration / cmp.Or(m.getDecodeTime(), selfTestDuration))
 	return min(max(rowCount, minSelfTestRowCount), maxSelfTestRowCount)
+}
+
+func (m *speedMeter) getSelfTestInterval() time.Duration {
+	if m.sampleCount < measurement.ConclusiveSelfTestCount {
+		return initialSelfTestInterval
+	}
+	return selfTestInterval
 }

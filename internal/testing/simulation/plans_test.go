@@ -73,6 +73,7 @@ func TestReplayPlan(t *testing.T) {
 type scenario struct {
 	Name, Description string
 	MaxFromCutoff     simulator.Seconds
+	Shufflers         simulator.Operators // If set, exactly these must shuffle.
 	Plan              simulator.Plan
 }
 
@@ -89,6 +90,9 @@ func TestScenarios(t *testing.T) {
 			t.Log(outcome)
 			if outcome.Err != nil || outcome.FromCutoff > limit || outcome.LeftOut != 0 {
 				t.Errorf("expected a round with every healthy operator within %v", limit)
+			}
+			if s.Shufflers.Len() > 0 && outcome.Shufflers != s.Shufflers.OperatorSet {
+				t.Errorf("shufflers %09b, expected %09b", outcome.Shufflers, s.Shufflers.OperatorSet)
 			}
 		})
 	}

@@ -93,6 +93,8 @@ type Outcome struct {
 	FromCutoff, FromDecision time.Duration
 	// LeftOut are the operators without a fault that were excluded from an attempt.
 	LeftOut machine.OperatorSet
+	// Shufflers are those of the last round.
+	Shufflers machine.OperatorSet
 	// HealthyCharge is the most that one of those has taken from another's wait budget.
 	HealthyCharge time.Duration
 	// LateStep is the longest step that one of those has used after cascade.LateRoundAge.
@@ -153,7 +155,7 @@ func RunPlan(p Plan) (result Outcome) {
 			r.FromDecision = max(r.FromDecision, w.now-decidedAt)
 		}
 	}
-	r.Outcome.Err = w.err
+	r.Shufflers, r.Outcome.Err = w.checker.getRound(p.RoundCount).shufflers, w.err
 	return r.Outcome
 }
 

@@ -5,7 +5,6 @@ import (
 
 	"petrel.example/petrel/internal/machine/cascade/job"
 	"petrel.example/petrel/internal/machine/cascade/timing"
-	"petrel.example/petrel/protocol"
 )
 
 const (
@@ -26,9 +25,10 @@ const (
 	ProbeLead, minProbeLead         = 4 * time.Second, ProbeTimeout - 500*time.Millisecond
 	warmUpLead, minWarmUpLead       = 2 * time.Second, time.Second
 
-	// These times and maxIdleRowRate, in submissions a second, apply to planEarlyBaseline.
+	// These times apply to planEarlyBaseline.
 	earlyLeadUnit, maxEarlyLead = 30 * time.Second, 2 * time.Minute
-	maxIdleRowRate              = 20_000
+	// An early test that finds the processor slow is repeated at this interval, since the cause may pass.
+	retestInterval = 2 * time.Second
 )
 
 // baselineSchedule says when the steps of a baseline run.
@@ -77,6 +77,8 @@ func (m *Meter) PlanBaseline(isMixing bool) (isWarmUpDue bool) {
 	if isDue(s.testedRound, processorLead, minProcessorLead, hasSlowProcessor) {
 		s.testedRound = open
 		m.startBaselineProcessorTest()
+	} else if hasSlowProcessor && s.earlyTestedRound == open && m.env.Uptime >= s.nextReportAt+retestInterval {
+		m.startBaselineProcessorTest()
 	}
 
 	hasSlowLink := m.compare(&m.baseline, m.env.Self, rowCount).hasSlowLink()
@@ -106,8 +108,7 @@ func (m *Meter) planEarlyBaseline(open uint64, remaining time.Duration) {
 	s, lead := &m.schedule, remaining%earlyLeadUnit
 	isUseful := m.GetExpectedRowCount() > MaxProbedRowCount ||
 		m.link.rate == 0 && m.env.Configuration.Settings(open).MaxRoundSize > MaxProbedRowCount
-	isIdle := m.usage.receiveRate <= maxIdleRowRate*protocol.SubmissionSize
-	if !isUseful || !isIdle || remaining < earlyLeadUnit || remaining > maxEarlyLead+processorLead ||
+	if !isUseful || m.usage.isIntakeBusy() || remaining < earlyLeadUnit || remaining > maxEarlyLead+processorLead ||
 		s.earlyProbedRound == open {
 		return
 	}
@@ -173,9 +174,13 @@ func (m *Meter) judgeBaselineProbe(peer int) {
 	if probes.pending != 0 || !s.isConclusive || probes.rate == 0 {
 		return
 	}
-	if probes.quorumTime > 0 && probes.quorumTime <= ProbeTimeout/2 {
+	own := m.baseline.getOwnReport()
+	if m.usage.isIntakeBusy() && (own.ProbeRate == 0 || uint64(m.link.rate) < own.ProbeRate) {
+		return
+	}
+	if probes.quorumTime > 0 && probes.quorumTime <= ProbeTimeout/2 && !m.usage.isIntakeBusy() {
 		m.failedPeers = m.env.GetPeers() &^ m.env.SelectOperators(hasPassed)
 	}
-	m.baseline.getOwnReport().ProbeRate = uint64(m.link.rate)
+	own.ProbeRate = uint64(m.link.rate)
 	m.baseline.sendReport()
 }

@@ -103,9 +103,9 @@ func TestLargeNetworkIsMeasuredOnceBeforeItsBurst(t *testing.T) {
 		m.env.Configuration = protocol.NewConfiguration(m.env.Network)
 		var leads []time.Duration
 		for lead := 5 * time.Minute; lead > 0; lead -= time.Second / 2 {
-			m.env.Wall, m.usage.receiveRate = m.env.Network.Cutoff(1).Add(-lead), 0
+			m.env.Wall, m.usage.rowRate = m.env.Network.Cutoff(1).Add(-lead), 0
 			if lead > test.busyUntil {
-				m.usage.receiveRate = maxLinkRate
+				m.usage.rowRate = 2 * maxIdleRowRate
 			}
 			m.PlanBaseline(false)
 			if m.baseline.probes.pending != 0 {

@@ -108,6 +108,9 @@ func (m *measurement) estimateDecodeTime() {
 
 func (m *measurement) setDecodeTime(decodeTime time.Duration) {
 	own := m.getOwnReport()
+	if !m.isDiagnosis() && m.usage.isIntakeBusy() {
+		decodeTime = min(decodeTime, own.DecodeTime)
+	}
 	own.DecodeTime = cmp.Or(decodeTime, own.DecodeTime)
 	own.BusyPercent = int(100 * (m.usage.BusyTime - m.startUsage.BusyTime) / m.getTimeSince(m.testStartedAt))
 }

@@ -23,6 +23,8 @@ const (
 	MaxProbedRowCount = 200_000
 	// MeasuredRowCount takes about 50 ms on eight cores, and so outlasts the burst that a CPU quota permits.
 	MeasuredRowCount = 60_000
+	// ConclusiveSelfTestCount covers the first self-tests, which have too few rows, and some that the host disturbs.
+	ConclusiveSelfTestCount = 12
 
 	// decodesPerShuffle is the cost of a shuffle with precomputed pads, in decodings of one list.
 	decodesPerShuffle = 4
@@ -51,6 +53,8 @@ type Meter struct {
 	undialable machine.OperatorSet
 	// reportedRowCount is the highest Report.RowCount that more operators have reported than can be malicious.
 	reportedRowCount int
+	// idleSelfTestCount counts the self-tests that have ended while intake was not busy.
+	idleSelfTestCount int
 }
 
 // New returns a meter that has measured nothing.
@@ -101,6 +105,16 @@ func (m *Meter) HandleSpeed(result job.SpeedMeasured) {
 		m.diagnosis.endProcessorTest(result.RowDecodeTime)
 	}
 }
+
+// ObserveSelfTest reports the end of a self-test.
+func (m *Meter) ObserveSelfTest() {
+	if !m.usage.isIntakeBusy() {
+		m.idleSelfTestCount++
+	}
+}
+
+// IsSelfTestConclusive reports whether the fastest self-test shows what this operator achieves after a cutoff.
+func (m *Meter) IsSelfTestConclusive() bool { return m.idleSelfTestCount >= ConclusiveSelfTestCount }
 
 // ObserveBatch reports that a batch of submissionCount submissions has arrived from sender.
 func (m *Meter) ObserveBatch(sender, submissionCount int) {

@@ -6,7 +6,11 @@ import "time"
 const (
 	syncDelayPeriod   = 2 * time.Second
 	receiveRatePeriod = 250 * time.Millisecond
+	rowRatePeriod     = time.Second
 )
+
+// maxIdleRowRate is the number of submissions a second above which intake distorts a measurement.
+const maxIdleRowRate = 25_000
 
 // Usage is a sample of the shell's counters.
 type Usage struct {
@@ -24,6 +28,8 @@ type usageMonitor struct {
 	sampledAt   time.Duration // A value of Env.Monotonic.
 	syncDelay   time.Duration
 	receiveRate float64 // In bytes a second.
+	rowCount    int     // Of the open round.
+	rowRate     float64 // The growth of rowCount in a second.
 }
 
 // ObserveUsage must be called before each tick.
@@ -31,7 +37,14 @@ func (m *Meter) ObserveUsage(usage Usage) {
 	u := &m.usage
 	elapsed, receivedSize := m.env.Monotonic-u.sampledAt, float64(usage.ReceivedSize-u.ReceivedSize)
 	u.receiveRate = (u.receiveRate*receiveRatePeriod.Seconds() + receivedSize) / (receiveRatePeriod + elapsed).Seconds()
+	addedRowCount := float64(max(m.schedule.openRowCount-u.rowCount, 0))
+	u.rowRate = (u.rowRate*rowRatePeriod.Seconds() + addedRowCount) / (rowRatePeriod + elapsed).Seconds()
+	u.rowCount = m.schedule.openRowCount
 	weight := min(float64(elapsed)/float64(syncDelayPeriod), 1)
 	u.syncDelay += time.Duration(weight * float64(usage.SyncTime-u.syncDelay))
 	u.Usage, u.sampledAt = usage, m.env.Monotonic
 }
+
+// isIntakeBusy reports whether submissions arrive too fast for a fair measurement. That load ends at the cutoff,
+// so a measurement beside it can clear an operator, but cannot find one slow.
+func (u *usageMonitor) isIntakeBusy() bool { return u.rowRate > maxIdleRowRate }
