@@ -2,6 +2,7 @@ package protocol
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 
 	"petrel.example/petrel/internal/platform/canonical"
@@ -32,7 +33,10 @@ type Amendment struct {
 	// FinalRound is the last label that the network accepts.
 	FinalRound uint64 `json:"final_round,omitempty"`
 	// Successor is the ID of the network that opens at the cutoff of FinalRound.
-	Successor Hash        `json:"successor,omitzero"`
+	Successor Hash `json:"successor,omitzero"`
+	// Key replaces the encryption key from label ExpiryRound+KeyDelay. Headers record it, and the list of
+	// adopted amendments does not.
+	Key       KeyChange   `json:"key,omitzero"`
 	Approvals []Signature `json:"approvals,omitempty"`
 }
 
@@ -43,7 +47,11 @@ func (a Amendment) Digest() Hash {
 	for _, change := range a.Addresses {
 		e = e.AppendInt(change.Operator).AppendString(change.APIURL).AppendString(change.PeerAddress)
 	}
-	return e.AppendInt(a.MinRoundSize).AppendInt(a.MaxRoundSize).AppendUint64(a.FinalRound).Append32(a.Successor).Sum()
+	e = e.AppendInt(a.MinRoundSize).AppendInt(a.MaxRoundSize).AppendUint64(a.FinalRound).Append32(a.Successor)
+	if a.IsKeyAmendment() {
+		e = e.AppendString("key").Append32(a.Key.ID).Append32(a.Key.Parent).Append32(a.Key.Roster)
+	}
+	return e.Sum()
 }
 
 // Statement returns what an operator signs to approve the amendment.
@@ -78,13 +86,17 @@ func (a Amendment) Validate(operatorCount int) error {
 			return canonical.NewMalformedError("amendment: addresses of operator %d: %w", change.Operator, errAddressText)
 		}
 	}
-	return nil
+	return a.validateKeyChange()
 }
 
-// Verify checks the amendment's form and that a quorum approved it.
+// Verify checks the amendment's form and that a quorum approved it, or for a key every operator.
 func (a Amendment) Verify(verifier Verifier) error {
 	if err := a.Validate(verifier.OperatorCount()); err != nil {
 		return err
+	}
+	if a.IsKeyAmendment() && len(a.Approvals) < verifier.OperatorCount() {
+		return fmt.Errorf("key amendment: %w: %d, expected all %d operators",
+			ErrNoQuorum, len(a.Approvals), verifier.OperatorCount())
 	}
 	return VerifyQuorum(verifier, a.Statement(), a.Approvals)
 }
@@ -106,8 +118,11 @@ type Settings struct {
 	// cutoff is published in that round: the round holds back no reserve, and an ack instead
 	// waits for Configuration.MinInputCount IDs. It implies IsMinSizeEnforced.
 	IsOnTimeEnforced bool
+	// HasKeyEpochs says that the round with this label can adopt a key amendment, and names the
+	// keys in its header. It implies IsOnTimeEnforced.
+	HasKeyEpochs bool
 
-	hasOnTimeMarker bool
+	hasOnTimeMarker, hasKeyEpochMarker bool
 }
 
 // IsAfterFinalRound reports whether the network has ended before label.

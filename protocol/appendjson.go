@@ -34,8 +34,8 @@ func (p *RoundProof) AppendJSON(destination []byte) []byte {
 		appendHex(`","configuration_hash":"`, header.Configuration[:]).
 		appendInt(`","input_count":`, header.InputCount).
 		appendHex(`,"input_root":"`, header.InputRoot[:]).
-		appendHex(`","output_root":"`, header.OutputRoot[:]).
-		appendHex(`","header_hash":"`, header.HeaderHash[:])
+		appendHex(`","output_root":"`, header.OutputRoot[:])
+	text = appendHeaderKeys(append(text, '"'), &header.HeaderKeys).appendHex(`,"header_hash":"`, header.HeaderHash[:])
 	if text = append(text, '"'); len(header.Signatures) > 0 {
 		text = appendArray(text, `,"signatures":`, header.Signatures, appendSignature)
 	}
@@ -43,6 +43,25 @@ func (p *RoundProof) AppendJSON(destination []byte) []byte {
 		text = appendArray(text, `,"leaves":`, p.Leaves, appendLeaf)
 	}
 	return append(text, '}')
+}
+
+func appendHeaderKeys(text jsonText, keys *HeaderKeys) jsonText {
+	if !keys.KeyID.IsZero() {
+		text = append(text.appendHex(`,"key_id":"`, keys.KeyID[:]), '"')
+	}
+	if keys.KeyFirstLabel != 0 {
+		text = text.appendUint(`,"key_first_label":`, keys.KeyFirstLabel)
+	}
+	if !keys.NextKeyID.IsZero() {
+		text = append(text.appendHex(`,"next_key_id":"`, keys.NextKeyID[:]), '"')
+	}
+	if keys.NextKeyFirstLabel != 0 {
+		text = text.appendUint(`,"next_key_first_label":`, keys.NextKeyFirstLabel)
+	}
+	if keys.IsKeyLost {
+		text = append(text, `,"key_lost":true`...)
+	}
+	return text
 }
 
 func appendLeaf(text jsonText, leaf *InputLeaf) jsonText {

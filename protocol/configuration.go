@@ -23,13 +23,14 @@ type AdoptedAmendment struct {
 	Amendment Amendment `json:"amendment"`
 }
 
-// Configuration is a network file and the amendments adopted so far. It is
+// Configuration is a network file and the amendments and keys adopted so far. It is
 // immutable and safe for concurrent use.
 type Configuration struct {
 	network    *Network
 	amendments []AdoptedAmendment
 	digests    []Hash     // digests[i] is the digest of amendments[i].
 	settings   []Settings // settings[i] results from the first i amendments.
+	keys       KeySchedule
 }
 
 // NewConfiguration returns the configuration of network at genesis.
@@ -44,17 +45,20 @@ func NewConfiguration(network *Network) *Configuration {
 	for marker := MinSizeMarker; marker <= network.getGenesisMarker(); marker++ {
 		genesis = genesis.applyMarker(marker)
 	}
-	return &Configuration{network: network, settings: []Settings{genesis}}
+	return &Configuration{network: network, settings: []Settings{genesis}, keys: NewKeySchedule(network.ID)}
 }
 
 // RestoreConfiguration replays amendments, a result of Amendments. It checks
 // their form and order but not their approvals: use VerifyConfiguration for a
-// list from an untrusted source.
+// list from an untrusted source. The result knows only the first key: see WithKeys.
 func RestoreConfiguration(network *Network, amendments []AdoptedAmendment) (*Configuration, error) {
 	c := NewConfiguration(network)
 	for i, adopted := range amendments {
 		if adopted.Round == 0 || (i > 0 && adopted.Round < amendments[i-1].Round) {
 			return nil, canonical.NewMalformedError("amendment list: round %d at index %d is out of order", adopted.Round, i)
+		}
+		if adopted.Amendment.IsKeyAmendment() {
+			return nil, canonical.NewMalformedError("amendment list: key amendment at index %d", i)
 		}
 		if err := c.CheckAmendment(adopted.Round, adopted.Amendment); err != nil {
 			return nil, fmt.Errorf("amendment at index %d: %w", i, err)
@@ -67,6 +71,7 @@ func RestoreConfiguration(network *Network, amendments []AdoptedAmendment) (*Con
 // VerifyConfiguration returns the configuration as of header, whose signatures
 // the caller has verified. It ignores the amendments of later rounds and checks
 // the others against the header's configuration hash, so an omission is detected.
+// The result has the keys that header names.
 func VerifyConfiguration(network *Network, amendments []AdoptedAmendment, header Header) (*Configuration, error) {
 	if end := slices.IndexFunc(amendments, func(a AdoptedAmendment) bool { return a.Round > header.Round }); end >= 0 {
 		amendments = amendments[:end]
@@ -74,7 +79,11 @@ func VerifyConfiguration(network *Network, amendments []AdoptedAmendment, header
 	if hashConfiguration(network.ID, amendments) != header.Configuration {
 		return nil, fmt.Errorf("%w in round %d", ErrConfigurationMismatch, header.Round)
 	}
-	return RestoreConfiguration(network, amendments)
+	c, err := RestoreConfiguration(network, amendments)
+	if err != nil {
+		return nil, err
+	}
+	return c.WithKeys(c.keys.FollowHeader(header)), nil
 }
 
 // VerifyApprovals checks the approvals of every amendment. The configuration hash does
@@ -127,7 +136,7 @@ func (c *Configuration) Hash(round uint64) Hash {
 	return hashConfiguration(c.network.ID, c.Amendments(round))
 }
 
-// CheckAmendment returns nil if round can adopt amendment, given a quorum of approvals.
+// CheckAmendment returns nil if round can adopt amendment, given enough approvals.
 func (c *Configuration) CheckAmendment(round uint64, amendment Amendment) error {
 	if err := amendment.Validate(c.network.OperatorCount()); err != nil {
 		return err
@@ -139,6 +148,8 @@ func (c *Configuration) CheckAmendment(round uint64, amendment Amendment) error 
 		return ErrAmendmentAdopted
 	case round > amendment.ExpiryRound:
 		return fmt.Errorf("%w: round %d is after expiry_round %d", ErrAmendmentExpired, round, amendment.ExpiryRound)
+	case amendment.IsKeyAmendment():
+		return c.checkKeyChange(round, amendment.Key)
 	case amendment.FinalRound != 0 && current.FinalRound != 0:
 		return fmt.Errorf("%w: final_round is already %d", ErrAmendmentInapplicable, current.FinalRound)
 	case amendment.FinalRound != 0 && amendment.FinalRound < round+AmendmentDelay:
@@ -161,7 +172,7 @@ func (c *Configuration) AdoptAmendments(round uint64, candidates []Amendment) *C
 	candidates = slices.SortedStableFunc(slices.Values(candidates), func(a, b Amendment) int { return a.Digest().Compare(b.Digest()) })
 	for _, amendment := range candidates {
 		if c.CheckAmendment(round, amendment) == nil {
-			c = &Configuration{c.network, slices.Clip(c.amendments), slices.Clip(c.digests), slices.Clip(c.settings)}
+			c = &Configuration{c.network, slices.Clip(c.amendments), slices.Clip(c.digests), slices.Clip(c.settings), c.keys}
 			c.appendAmendment(AdoptedAmendment{round, amendment})
 		}
 	}
@@ -169,6 +180,11 @@ func (c *Configuration) AdoptAmendments(round uint64, candidates []Amendment) *C
 }
 
 func (c *Configuration) appendAmendment(adopted AdoptedAmendment) {
+	if a := adopted.Amendment; a.IsKeyAmendment() {
+		epoch := KeyEpoch{ID: a.Key.ID, FirstLabel: a.ExpiryRound + KeyDelay, AdoptedRound: adopted.Round}
+		c.keys = append(slices.Clip(c.keys), epoch)
+		return
+	}
 	c.settings = append(c.settings, c.LatestSettings().applyAmendment(adopted.Amendment))
 	c.digests = append(c.digests, adopted.Amendment.Digest())
 	c.amendments = append(c.amendments, adopted)

@@ -8,24 +8,34 @@ import (
 	"petrel.example/petrel/internal/platform/canonical"
 )
 
-func (n *Network) deriveCommittee() (*decrypt.Committee, error) {
+// GetFirstKey returns the key of the network file, whose ID is the network ID.
+func (n *Network) GetFirstKey() (JointKey, error) {
 	if err := n.validateDealings(); err != nil {
+		return JointKey{}, err
+	}
+	getCommitments := func(index int) [][]Point { return n.Dealings[index].Commitments }
+	commitments, err := decrypt.SumCommitments(len(n.Dealings), n.Quorum(), getCommitments)
+	if err != nil {
+		return JointKey{}, canonical.NewMalformedError("dealings: %w", err)
+	}
+	return JointKey{commitments}, nil
+}
+
+func (n *Network) deriveCommittee() (*decrypt.Committee, error) {
+	key, err := n.GetFirstKey()
+	if err != nil {
 		return nil, err
 	}
-	committee, err := decrypt.DeriveCommittee(len(n.Dealings), n.Quorum(), func(index int) [][]Point { return n.Dealings[index].Commitments })
-	if err != nil {
-		return nil, canonical.NewMalformedError("dealings: %w", err)
-	}
-	return committee, nil
+	return key.deriveCommittee(n)
 }
 
-// Encryptor encrypts payloads for one network. It is safe for concurrent use.
+// Encryptor encrypts payloads under one key of one network. It is safe for concurrent use.
 type Encryptor struct {
-	networkID Hash
-	key       *elgamal.PublicKey
+	keyID Hash
+	key   *elgamal.PublicKey
 }
 
-// NewEncryptor derives the joint public key of network.
+// NewEncryptor returns the encryptor of the first key of network.
 func NewEncryptor(network *Network) (*Encryptor, error) {
 	committee, err := network.deriveCommittee()
 	if err != nil {
@@ -34,10 +44,19 @@ func NewEncryptor(network *Network) (*Encryptor, error) {
 	return &Encryptor{network.ID, committee.GetPublicKey()}, nil
 }
 
+// NewEpochEncryptor returns the encryptor of a later key of network. The caller has found its ID in a verified header.
+func NewEpochEncryptor(network *Network, key JointKey) (*Encryptor, error) {
+	committee, err := key.deriveCommittee(network)
+	if err != nil {
+		return nil, err
+	}
+	return &Encryptor{key.ComputeID(network.ID), committee.GetPublicKey()}, nil
+}
+
 // Encrypt returns an unsigned submission for each payload. It uses all cores.
 func (e *Encryptor) Encrypt(label uint64, payloads []Payload) []*Submission {
 	submissions := make([]*Submission, len(payloads))
-	for i, encryption := range e.key.Encrypt(e.networkID, label, payloads) {
+	for i, encryption := range e.key.Encrypt(e.keyID, label, payloads) {
 		submission := &Submission{FormatVersion}
 		binary.BigEndian.PutUint64(submission[labelOffset:], label)
 		copy(submission[ciphertextOffset:], encryption.Ciphertext[:])

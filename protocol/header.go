@@ -19,13 +19,15 @@ type Header struct {
 	InputCount    int    `json:"input_count"`
 	InputRoot     Hash   `json:"input_root"`
 	OutputRoot    Hash   `json:"output_root"`
+	HeaderKeys
 }
 
 // Hash returns the header hash.
 func (h Header) Hash() Hash {
-	return canonical.NewEncoder("petrel/v1/header").AppendInt(h.Version).Append32(h.NetworkID).AppendUint64(h.Round).
+	e := canonical.NewEncoder("petrel/v1/header").AppendInt(h.Version).Append32(h.NetworkID).AppendUint64(h.Round).
 		Append32(h.Previous).Append32(h.Configuration).AppendInt(h.InputCount).
-		Append32(h.InputRoot).Append32(h.OutputRoot).Sum()
+		Append32(h.InputRoot).Append32(h.OutputRoot)
+	return h.HeaderKeys.appendTo(e).Sum()
 }
 
 // Statement returns what an operator signs to publish the round.
@@ -54,6 +56,9 @@ func (s SignedHeader) Verify(verifier Verifier) error {
 		return canonical.NewMalformedError("header: input count %d, expected 0 to %d", s.InputCount, MaxRowCount)
 	case s.HeaderHash != statement.Digest:
 		return canonical.NewMalformedError("header: header_hash is %s, but the fields hash to %s", s.HeaderHash, statement.Digest)
+	}
+	if err := s.HeaderKeys.validate(s.Round); err != nil {
+		return err
 	}
 	return VerifyQuorum(verifier, statement, s.Signatures)
 }

@@ -19,9 +19,11 @@ const (
 	// OnTimeMarker, together with MinSizeMarker, sets Settings.IsOnTimeEnforced.
 	// Release 0.3.0 introduced it.
 	OnTimeMarker Marker = 2
+	// KeyEpochMarker, together with the two above, sets Settings.HasKeyEpochs.
+	KeyEpochMarker Marker = 3
 
 	// LastKnownMarker is the highest of them.
-	LastKnownMarker = OnTimeMarker
+	LastKnownMarker = KeyEpochMarker
 
 	markerCount = 256
 )
@@ -64,6 +66,14 @@ func NewCeremonyID(seed Hash, lastMarker Marker) Hash {
 	return seed
 }
 
+// GetLastMarker returns the last marker that key generation gives a network with p.
+func (p *Parameters) GetLastMarker() Marker {
+	if p.KeyEpochDuration != 0 {
+		return KeyEpochMarker
+	}
+	return OnTimeMarker
+}
+
 // getGenesisMarker is the inverse of NewCeremonyID.
 func (n *Network) getGenesisMarker() Marker {
 	switch {
@@ -80,12 +90,14 @@ func (s Settings) applyMarker(marker Marker) Settings {
 	s.IsMinSizeEnforced = s.IsMinSizeEnforced || marker == MinSizeMarker
 	s.hasOnTimeMarker = s.hasOnTimeMarker || marker == OnTimeMarker
 	s.IsOnTimeEnforced = s.IsMinSizeEnforced && s.hasOnTimeMarker
+	s.hasKeyEpochMarker = s.hasKeyEpochMarker || marker == KeyEpochMarker
+	s.HasKeyEpochs = s.IsOnTimeEnforced && s.hasKeyEpochMarker
 	return s
 }
 
 // CheckMarkers returns ErrUnknownMarker if the network file names a marker that this release
 // does not know, or a round up to and including round has adopted one. Operators and verifiers
-// must then stop. Submissions, receipts and lookups do not depend on markers.
+// must then stop. Clients need not: an operator refuses a submission that breaks such rules.
 func (c *Configuration) CheckMarkers(round uint64) error {
 	if marker := c.network.getGenesisMarker(); marker > LastKnownMarker {
 		return fmt.Errorf("ceremony_id names marker %d: %w", marker, ErrUnknownMarker)

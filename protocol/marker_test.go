@@ -48,11 +48,11 @@ func TestCeremonyIDSelectsTheRulesOfLabelOne(t *testing.T) {
 }
 
 func TestOnlyAdoptedUnknownMarkersAreReported(t *testing.T) {
-	configuration := adoptAmendments(newMarkedConfiguration(protocol.OnTimeMarker), 5, protocol.Marker(3).Amendment())
+	configuration := adoptAmendments(newMarkedConfiguration(protocol.OnTimeMarker), 5, protocol.Marker(4).Amendment())
 	if err := configuration.CheckMarkers(4); err != nil {
 		t.Errorf("round 4: %v", err)
 	}
-	for _, err := range []error{configuration.CheckMarkers(5), configuration.CheckMarkers(9), newMarkedConfiguration(3).CheckMarkers(0)} {
+	for _, err := range []error{configuration.CheckMarkers(5), configuration.CheckMarkers(9), newMarkedConfiguration(4).CheckMarkers(0)} {
 		if !errors.Is(err, protocol.ErrUnknownMarker) {
 			t.Errorf("error %v, expected ErrUnknownMarker", err)
 		}

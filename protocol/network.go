@@ -33,6 +33,9 @@ type Parameters struct {
 	OpenAdmission bool
 	// Predecessor is the ID of the network that this one succeeds, or zero.
 	Predecessor Hash
+	// KeyEpochDuration is the time between two rotations of the encryption key. With 0, the
+	// network keeps its first key until it adopts KeyEpochMarker.
+	KeyEpochDuration time.Duration
 	// Threshold is the size of a quorum, or 0 for a majority. See ValidateThreshold.
 	Threshold int
 }
@@ -102,6 +105,9 @@ func (p *NetworkProposal) RosterHash() Hash {
 	}
 	if IsSupermajority(p) {
 		e = e.AppendString("threshold").AppendInt(p.Threshold)
+	}
+	if p.KeyEpochDuration != 0 {
+		e = e.AppendString("key_epoch_duration").AppendUint64(uint64(p.KeyEpochDuration.Milliseconds()))
 	}
 	return e.Sum()
 }

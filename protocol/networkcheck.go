@@ -19,6 +19,7 @@ var ErrNetworkIDMismatch = errors.New("network file does not match its network_i
 const (
 	minRoundDuration      = 100 * time.Millisecond
 	maxDuration           = 30 * 24 * time.Hour
+	maxKeyEpochDuration   = 366 * 24 * time.Hour
 	maxNameSize           = 64
 	maxEncryptedShareSize = 1024
 )
@@ -81,7 +82,7 @@ func (p *Parameters) Validate() error {
 			return canonical.NewMalformedError("parameters: issuer %w", err)
 		}
 	}
-	return nil
+	return p.validateKeyEpochDuration()
 }
 
 // Validate checks the parameters and the roster.
@@ -159,6 +160,9 @@ func (n *Network) VerifyFile() error {
 	}
 	if n.ComputeID() != n.ID {
 		return ErrNetworkIDMismatch
+	}
+	if n.KeyEpochDuration != 0 && n.getGenesisMarker() < KeyEpochMarker {
+		return canonical.NewMalformedError("network file: key_epoch_duration requires marker %d", KeyEpochMarker)
 	}
 	if len(n.Signatures) < len(n.Operators) {
 		return fmt.Errorf("network file: %w: %d, expected all %d operators", ErrNoQuorum, len(n.Signatures), len(n.Operators))

@@ -24,23 +24,24 @@ var (
 // networkDocument is the JSON form of a network file. A proposal leaves out the
 // network ID and the last three fields.
 type networkDocument struct {
-	Version         int         `json:"version"`
-	NetworkID       Hash        `json:"network_id,omitzero"`
-	Predecessor     Hash        `json:"predecessor,omitzero"`
-	GenesisTime     string      `json:"genesis_time"`
-	RoundDuration   float64     `json:"round_duration_seconds"`
-	MaxMessageDelay float64     `json:"max_message_delay_seconds"`
-	ReleaseDelay    float64     `json:"release_delay_seconds"`
-	MinRoundSize    int         `json:"min_round_size"`
-	MaxRoundSize    int         `json:"max_round_size"`
-	PayloadSize     int         `json:"payload_size"`
-	Threshold       int         `json:"threshold"`
-	OpenAdmission   bool        `json:"open_admission"`
-	Issuers         []PublicKey `json:"issuers"`
-	Operators       []Operator  `json:"operators"`
-	CeremonyID      Hash        `json:"ceremony_id,omitzero"`
-	Dealings        []Dealing   `json:"dealings,omitempty"`
-	Signatures      []Signature `json:"signatures,omitempty"`
+	Version          int         `json:"version"`
+	NetworkID        Hash        `json:"network_id,omitzero"`
+	Predecessor      Hash        `json:"predecessor,omitzero"`
+	GenesisTime      string      `json:"genesis_time"`
+	RoundDuration    float64     `json:"round_duration_seconds"`
+	MaxMessageDelay  float64     `json:"max_message_delay_seconds"`
+	ReleaseDelay     float64     `json:"release_delay_seconds"`
+	KeyEpochDuration float64     `json:"key_epoch_duration_seconds,omitempty"`
+	MinRoundSize     int         `json:"min_round_size"`
+	MaxRoundSize     int         `json:"max_round_size"`
+	PayloadSize      int         `json:"payload_size"`
+	Threshold        int         `json:"threshold"`
+	OpenAdmission    bool        `json:"open_admission"`
+	Issuers          []PublicKey `json:"issuers"`
+	Operators        []Operator  `json:"operators"`
+	CeremonyID       Hash        `json:"ceremony_id,omitzero"`
+	Dealings         []Dealing   `json:"dealings,omitempty"`
+	Signatures       []Signature `json:"signatures,omitempty"`
 }
 
 // Encode returns the network file as indented JSON.
@@ -48,23 +49,24 @@ func (n *Network) Encode() []byte {
 	toSeconds := func(duration time.Duration) float64 { return float64(duration.Milliseconds()) / 1000 }
 	// No field has an canonical.Encoder that can fail.
 	text, _ := json.MarshalIndent(networkDocument{
-		Version:         FormatVersion,
-		NetworkID:       n.ID,
-		Predecessor:     n.Predecessor,
-		GenesisTime:     n.GenesisTime.UTC().Format("2006-01-02T15:04:05.000Z"),
-		RoundDuration:   toSeconds(n.RoundDuration),
-		MaxMessageDelay: toSeconds(n.MaxMessageDelay),
-		ReleaseDelay:    toSeconds(n.ReleaseDelay),
-		MinRoundSize:    n.MinRoundSize,
-		MaxRoundSize:    n.MaxRoundSize,
-		PayloadSize:     PayloadSize,
-		Threshold:       n.Quorum(),
-		OpenAdmission:   n.OpenAdmission,
-		Issuers:         append([]PublicKey{}, n.Issuers...),
-		Operators:       n.Operators,
-		CeremonyID:      n.CeremonyID,
-		Dealings:        n.Dealings,
-		Signatures:      n.Signatures,
+		Version:          FormatVersion,
+		NetworkID:        n.ID,
+		Predecessor:      n.Predecessor,
+		GenesisTime:      n.GenesisTime.UTC().Format("2006-01-02T15:04:05.000Z"),
+		RoundDuration:    toSeconds(n.RoundDuration),
+		MaxMessageDelay:  toSeconds(n.MaxMessageDelay),
+		ReleaseDelay:     toSeconds(n.ReleaseDelay),
+		KeyEpochDuration: toSeconds(n.KeyEpochDuration),
+		MinRoundSize:     n.MinRoundSize,
+		MaxRoundSize:     n.MaxRoundSize,
+		PayloadSize:      PayloadSize,
+		Threshold:        n.Quorum(),
+		OpenAdmission:    n.OpenAdmission,
+		Issuers:          append([]PublicKey{}, n.Issuers...),
+		Operators:        n.Operators,
+		CeremonyID:       n.CeremonyID,
+		Dealings:         n.Dealings,
+		Signatures:       n.Signatures,
 	}, "", "  ")
 	return append(text, '\n')
 }
@@ -85,25 +87,26 @@ func decodeNetwork(text []byte) (*Network, error) {
 	if err != nil || !genesisTimePattern.MatchString(document.GenesisTime) {
 		return nil, canonical.NewMalformedError("network file: genesis_time %.60q, expected an RFC 3339 time in whole milliseconds", document.GenesisTime)
 	}
-	toDuration := func(name string, seconds float64) time.Duration {
+	toDuration := func(name string, seconds float64, maximum time.Duration) time.Duration {
 		milliseconds := math.Round(seconds * 1000)
-		if milliseconds/1000 != seconds || math.Abs(seconds) > maxDuration.Seconds() {
-			err = canonical.NewMalformedError("network file: %s %v, expected whole milliseconds up to %v", name, seconds, maxDuration)
+		if milliseconds/1000 != seconds || math.Abs(seconds) > maximum.Seconds() {
+			err = canonical.NewMalformedError("network file: %s %v, expected whole milliseconds up to %v", name, seconds, maximum)
 		}
 		return time.Duration(milliseconds) * time.Millisecond
 	}
 	network := &Network{ID: document.NetworkID, CeremonyID: document.CeremonyID, Dealings: document.Dealings, Signatures: document.Signatures}
 	network.Operators = document.Operators
 	network.Parameters = Parameters{
-		GenesisTime:     genesisTime.UTC(),
-		RoundDuration:   toDuration("round_duration_seconds", document.RoundDuration),
-		MaxMessageDelay: toDuration("max_message_delay_seconds", document.MaxMessageDelay),
-		ReleaseDelay:    toDuration("release_delay_seconds", document.ReleaseDelay),
-		MinRoundSize:    document.MinRoundSize,
-		MaxRoundSize:    document.MaxRoundSize,
-		Issuers:         document.Issuers,
-		OpenAdmission:   document.OpenAdmission,
-		Predecessor:     document.Predecessor,
+		GenesisTime:      genesisTime.UTC(),
+		RoundDuration:    toDuration("round_duration_seconds", document.RoundDuration, maxDuration),
+		MaxMessageDelay:  toDuration("max_message_delay_seconds", document.MaxMessageDelay, maxDuration),
+		ReleaseDelay:     toDuration("release_delay_seconds", document.ReleaseDelay, maxDuration),
+		KeyEpochDuration: toDuration("key_epoch_duration_seconds", document.KeyEpochDuration, maxKeyEpochDuration),
+		MinRoundSize:     document.MinRoundSize,
+		MaxRoundSize:     document.MaxRoundSize,
+		Issuers:          document.Issuers,
+		OpenAdmission:    document.OpenAdmission,
+		Predecessor:      document.Predecessor,
 	}
 	if err != nil {
 		return nil, err

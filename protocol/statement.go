@@ -46,6 +46,14 @@ const TypeClose StatementType = 32
 // TypeClosingTips names the batches for which its signer's peers wait before they seal. Only peers exchange it.
 const TypeClosingTips StatementType = 33
 
+// The statement types of a key rotation. Only peers exchange them.
+const (
+	// TypeShareKey names the HPKE key to which its signer's shares are encrypted in one attempt.
+	TypeShareKey StatementType = iota + 34
+	// TypeDealing names the hash of its signer's dealing in one attempt.
+	TypeDealing
+)
+
 // Statement is the message behind every operator signature in a running network.
 type Statement struct {
 	Type   StatementType `json:"type"`

@@ -97,7 +97,7 @@ func (s *Submission) NamesIssuer(issuer PublicKey) bool {
 }
 
 // Authorize signs the submission in place. The issuer checks the label and calls
-// VerifySubmissionProofs first.
+// Configuration.VerifySubmissionProofs first.
 func (s *Submission) Authorize(networkID Hash, issuerKey ed25519.PrivateKey) {
 	issuerID := computeIssuerID(PublicKey(issuerKey.Public().(ed25519.PublicKey)))
 	copy(s[issuerOffset:], issuerID[:])
@@ -115,19 +115,49 @@ func computeIssuerID(issuer PublicKey) [issuerIDSize]byte {
 }
 
 // VerifySubmissionProofs checks the format and proof of each submission, but
-// not its issuer, on all cores. A nil verdict means valid.
-func VerifySubmissionProofs(networkID Hash, submissions []*Submission) []error {
+// not its issuer, on all cores. A nil verdict means valid. keyID is the network ID
+// until the network rotates its key: Configuration.VerifySubmissionProofs follows rotations.
+func VerifySubmissionProofs(keyID Hash, submissions []*Submission) []error {
 	return verifyInBlocks(submissions, func(block []*Submission, verdicts []error) {
-		verifyProofs(networkID, block, verdicts)
+		verifyProofs(keyID, block, verdicts)
 	})
 }
 
+// VerifySubmissionProofs is the function of that name, with the key of each submission's label.
+func (c *Configuration) VerifySubmissionProofs(submissions []*Submission) []error {
+	return verifyInBlocks(submissions, c.verifyProofs)
+}
+
+func (c *Configuration) verifyProofs(submissions []*Submission, verdicts []error) {
+	indexesByKey := map[Hash][]int{}
+	for i, s := range submissions {
+		keyID := c.keys.Find(s.Label()).ID
+		indexesByKey[keyID] = append(indexesByKey[keyID], i)
+	}
+	for keyID, indexes := range indexesByKey {
+		selected, results := make([]*Submission, len(indexes)), make([]error, len(indexes))
+		for j, i := range indexes {
+			selected[j] = submissions[i]
+		}
+		verifyProofs(keyID, selected, results)
+		for j, i := range indexes {
+			switch verdicts[i] = results[j]; {
+			case keyID.IsZero():
+				verdicts[i] = fmt.Errorf("%w: label %d: %w", ErrInvalidSubmission, selected[j].Label(), ErrUnknownKey)
+			case keyID != c.network.ID && errors.Is(results[j], elgamal.ErrInvalidProof):
+				verdicts[i] = fmt.Errorf("%w, or it is not for key %s of label %d: refresh the configuration",
+					results[j], keyID, selected[j].Label())
+			}
+		}
+	}
+}
+
 // VerifySubmissions checks the format, proof and issuer signature of each
-// submission on all cores, with the issuers in force at its label. A nil verdict
+// submission on all cores, with the key and issuers in force at its label. A nil verdict
 // means valid.
 func (c *Configuration) VerifySubmissions(submissions []*Submission) []error {
 	return verifyInBlocks(submissions, func(block []*Submission, verdicts []error) {
-		verifyProofs(c.network.ID, block, verdicts)
+		c.verifyProofs(block, verdicts)
 		c.verifyIssuers(block, verdicts)
 	})
 }
@@ -146,7 +176,7 @@ func verifyInBlocks(submissions []*Submission, verifyBlock func(block []*Submiss
 	return verdicts
 }
 
-func verifyProofs(networkID Hash, submissions []*Submission, verdicts []error) {
+func verifyProofs(keyID Hash, submissions []*Submission, verdicts []error) {
 	encryptions := make([]elgamal.Encryption, len(submissions))
 	for i, s := range submissions {
 		verdicts[i] = s.checkFormat()
@@ -156,7 +186,7 @@ func verifyProofs(networkID Hash, submissions []*Submission, verdicts []error) {
 			Proof:      elgamal.Proof(s[proofOffset:]),
 		}
 	}
-	for i, err := range elgamal.VerifyBatch(networkID, encryptions) {
+	for i, err := range elgamal.VerifyBatch(keyID, encryptions) {
 		if err != nil && verdicts[i] == nil {
 			verdicts[i] = fmt.Errorf("%w: %w", ErrInvalidSubmission, err)
 		}

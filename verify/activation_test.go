@@ -52,7 +52,7 @@ func (c *transcriptCases) runThreeRounds(count int, amendments ...protocol.Amend
 
 func (c *transcriptCases) addMarkerCases() {
 	expected := expectFailure(verify.ClassUnknownMarker)
-	c.addWholeCase("unknown marker adopted", c.adoptAmendments(protocol.Marker(3).Amendment()), expected, "round 1 adopted marker 3")
+	c.addWholeCase("unknown marker adopted", c.adoptAmendments(protocol.Marker(4).Amendment()), expected, "round 1 adopted marker 4")
 	c.addWholeCase("unknown marker adopted earlier", c.runRound(c.adoptAmendments(protocol.Marker(256).Amendment())), expected, "round 1 adopted marker 256")
 	c.addValidCase("amendments that resemble markers", c.adoptAmendments(
 		protocol.Amendment{ExpiryRound: protocol.MaxRound - 256}, protocol.Amendment{ExpiryRound: protocol.MaxRound - 2, MaxRoundSize: 9}))

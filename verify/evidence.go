@@ -15,21 +15,38 @@ import (
 // Evidence returns nil if evidence proves the misbehaviour that it claims, and a
 // *Failure of ClassEvidence if it does not. directory holds each file that the
 // evidence names, under its content hash in hexadecimal; it may be nil if there are none.
+//
+// For a network that may have turned on key rotation after its genesis, use ConfiguredEvidence.
 func Evidence(ctx context.Context, network *protocol.Network, evidence protocol.Evidence, directory fs.FS) error {
-	err := checkEvidence(ctx, network, evidence, directory)
+	return ConfiguredEvidence(ctx, protocol.NewConfiguration(network), evidence, directory)
+}
+
+// ConfiguredEvidence is Evidence for a network with its amendments, which say
+// from which round evidence must prove the key that it is checked under.
+func ConfiguredEvidence(
+	ctx context.Context, configuration *protocol.Configuration, evidence protocol.Evidence, directory fs.FS,
+) error {
+	err := checkEvidence(ctx, configuration, evidence, directory)
 	if errors.Is(err, protocol.ErrInvalidEvidence) || errors.Is(err, protocol.ErrUnsupportedVersion) || errors.Is(err, errFileContent) {
 		return Location{Round: evidence.Round}.newFailure(ClassEvidence, "%w", err)
 	}
 	return err
 }
 
-func checkEvidence(ctx context.Context, network *protocol.Network, encoded protocol.Evidence, directory fs.FS) error {
+func checkEvidence(ctx context.Context, c *protocol.Configuration, encoded protocol.Evidence, directory fs.FS) error {
+	network := c.Network()
 	evidence, err := roundrecord.DecodeEvidence(encoded)
 	if err != nil {
 		return err
 	}
 	if err := evidence.VerifyRecords(network); err != nil {
 		return err
+	}
+	var keyID protocol.Hash
+	if evidence.DependsOnKey() {
+		if keyID, err = evidence.FindKeyID(c); err != nil {
+			return err
+		}
 	}
 	if directory == nil && len(evidence.Files()) > 0 {
 		return fmt.Errorf("evidence of kind %s requires a directory with its files", evidence.Kind)
@@ -48,11 +65,11 @@ func checkEvidence(ctx context.Context, network *protocol.Network, encoded proto
 		files = append(files, file)
 	}
 	if evidence.Version == protocol.TranscriptVersion {
-		return confirmMixEvidence(ctx, network, evidence, set.opened)
+		return confirmMixEvidence(ctx, network, keyID, evidence, set.opened)
 	}
 	switch evidence.Kind {
 	case protocol.EvidenceInvalidBatch:
-		return confirmInvalidBatch(network, evidence.Batches[0].Header, files[0])
+		return confirmInvalidBatch(network, keyID, evidence.Batches[0].Header, files[0])
 	case protocol.EvidenceBadShuffle:
 		return format1.ConfirmBadShuffle(ctx, network, evidence.Shuffle.Stage, files[0], files[1], files[2])
 	case protocol.EvidenceBadShare:
@@ -62,12 +79,14 @@ func checkEvidence(ctx context.Context, network *protocol.Network, encoded proto
 }
 
 // confirmInvalidBatch returns nil if no honest source signs header for body.
-func confirmInvalidBatch(network *protocol.Network, header protocol.BatchHeader, body *io.SectionReader) error {
+func confirmInvalidBatch(
+	network *protocol.Network, keyID protocol.Hash, header protocol.BatchHeader, body *io.SectionReader,
+) error {
 	if body.Size() != int64(header.Count)*protocol.SubmissionSize {
 		return nil
 	}
 	encoded, err := readRange(body, 0, int(body.Size()))
-	if err != nil || roundrecord.IsBatchProvablyInvalid(header, network, encoded) {
+	if err != nil || roundrecord.IsBatchProvablyInvalid(header, network, keyID, encoded) {
 		return err
 	}
 	return fmt.Errorf("%w: the batch is valid", protocol.ErrInvalidEvidence)

@@ -18,6 +18,7 @@ const (
 	ClassDecision         Class = "decision"
 	ClassConfiguration    Class = "configuration"
 	ClassUnknownMarker    Class = "unknown_marker" // The round may be valid: only a later release can tell.
+	ClassKey              Class = "key"
 	ClassBatches          Class = "batches"
 	ClassPreviousInputs   Class = "previous_inputs"
 	ClassInputSet         Class = "input_set"

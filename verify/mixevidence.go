@@ -3,6 +3,7 @@ package verify
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
 
 	"petrel.example/petrel/internal/crypto/batch"
@@ -28,12 +29,15 @@ type mixEvidenceCheck struct {
 }
 
 // confirmMixEvidence returns nil if evidence of version 2, whose records and files are authentic, holds.
-func confirmMixEvidence(ctx context.Context, network *protocol.Network, evidence roundrecord.Evidence, files map[string]*io.SectionReader) error {
-	committee, err := roundrecord.DeriveCommittee(network)
+func confirmMixEvidence(
+	ctx context.Context, network *protocol.Network, keyID protocol.Hash, evidence roundrecord.Evidence,
+	files map[string]*io.SectionReader,
+) error {
+	key, err := roundrecord.DeriveKey(network, keyID, evidence.Key)
 	if err != nil {
-		return err
+		return fmt.Errorf("%w: %w", protocol.ErrInvalidEvidence, err)
 	}
-	c := &mixEvidenceCheck{Evidence: evidence, networkID: network.ID, committee: committee, files: files}
+	c := &mixEvidenceCheck{Evidence: evidence, networkID: network.ID, committee: key.Committee, files: files}
 	if evidence.Kind == protocol.EvidenceBadList {
 		c.last = evidence.Stage.Stage
 	} else {

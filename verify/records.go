@@ -63,6 +63,9 @@ func (c *transcriptCheck) checkConfiguration() error {
 	if err != nil {
 		return location.newFailure(ClassConfiguration, "%w", err)
 	}
+	if previous := c.records.PreviousHeader; previous != nil {
+		configuration = configuration.WithKeys(configuration.Keys().FollowHeader(previous.Header))
+	}
 	c.configuration = roundrecord.AdoptDecision(configuration, c.records.Decision)
 	for _, header := range []*protocol.SignedHeader{c.records.PreviousHeader, &c.header} {
 		if header != nil && header.Configuration != c.configuration.Hash(header.Round) {
@@ -72,5 +75,31 @@ func (c *transcriptCheck) checkConfiguration() error {
 	if err := c.configuration.CheckMarkers(round); err != nil {
 		return location.newFailure(ClassUnknownMarker, "%w", err)
 	}
+	return nil
+}
+
+// checkKeys checks that the header's keys follow from the previous header and the decision, and derives the committee.
+func (c *transcriptCheck) checkKeys() error {
+	location, round := c.locateStage(StageAgreement), c.header.Round
+	if c.header.IsKeyLost {
+		c.configuration = c.configuration.WithKeys(c.configuration.Keys().MarkLost(round))
+	}
+	for _, header := range []*protocol.SignedHeader{c.records.PreviousHeader, &c.header} {
+		if header != nil && header.HeaderKeys != c.configuration.GetHeaderKeys(header.Round) {
+			return location.newFailure(ClassKey, "the header of round %d has the keys %+v, expected %+v",
+				header.Round, header.HeaderKeys, c.configuration.GetHeaderKeys(header.Round))
+		}
+	}
+	keyID := c.network.ID
+	if roundrecord.NeedsJointKey(c.header.Header) {
+		keyID = c.header.KeyID
+	} else if c.records.Key.Commitments != nil {
+		return location.newFailure(ClassKey, "the records have a key that the round does not need")
+	}
+	key, err := roundrecord.DeriveKey(c.network, keyID, c.records.Key)
+	if err != nil {
+		return location.newFailure(ClassKey, "%w", err)
+	}
+	c.committee = key.Committee
 	return nil
 }

@@ -52,11 +52,7 @@ type transcriptCheck struct {
 // Files that the manifest does not list are ignored. The caller checks that the
 // report's round is the expected one.
 func Transcript(ctx context.Context, network *protocol.Network, directory fs.FS) (*Report, error) {
-	committee, err := roundrecord.DeriveCommittee(network)
-	if err != nil {
-		return nil, err
-	}
-	c := &transcriptCheck{network: network, committee: committee, files: newFileSet(directory)}
+	c := &transcriptCheck{network: network, files: newFileSet(directory)}
 	defer c.files.closeFiles()
 	for _, runStep := range []func() error{
 		c.checkManifest,
@@ -65,6 +61,7 @@ func Transcript(ctx context.Context, network *protocol.Network, directory fs.FS)
 		c.checkPreviousHeader,
 		c.checkDecision,
 		c.checkConfiguration,
+		c.checkKeys,
 		func() error { return c.checkDataFiles(ctx) },
 	} {
 		if err := runStep(); err != nil {

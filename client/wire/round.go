@@ -44,6 +44,8 @@ type Amendments struct {
 	// Header is the latest published header, whose configuration hash
 	// authenticates the list. It is nil before round 1 is published.
 	Header *protocol.SignedHeader `json:"header,omitempty"`
+	// Keys holds the commitments of the keys that Header names, except for the network's first key.
+	Keys []protocol.JointKey `json:"keys,omitempty"`
 }
 
 // EvidenceList is the body of GET /v1/evidence.

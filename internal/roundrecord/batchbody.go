@@ -43,15 +43,19 @@ func ParseBatchBody(h protocol.BatchHeader, networkID protocol.Hash, body []byte
 	return submissions, ids, nil
 }
 
-// IsBatchProvablyInvalid reports whether the network file alone shows that no honest source
-// signs h for body. No issuer signature does: an amendment may have added its issuer, even
+// IsBatchProvablyInvalid reports whether the network file and keyID, the key of its label, show that no
+// honest source signs h for body. No issuer signature does: an amendment may have added its issuer, even
 // under the ID of a revoked one, because a 64-bit collision costs an issuer only 2^32 keys.
-func IsBatchProvablyInvalid(h protocol.BatchHeader, network *protocol.Network, body []byte) bool {
+func IsBatchProvablyInvalid(h protocol.BatchHeader, network *protocol.Network, keyID protocol.Hash, body []byte) bool {
 	submissions, _, err := ParseBatchBody(h, network.ID, body)
 	if err != nil {
 		return errors.Is(err, ErrInvalidBatch)
 	}
-	return slices.ContainsFunc(protocol.NewConfiguration(network).VerifySubmissions(submissions), func(verdict error) bool {
+	if keyID.IsZero() {
+		return false
+	}
+	configuration := protocol.NewConfiguration(network).WithKeys(protocol.NewKeySchedule(keyID))
+	return slices.ContainsFunc(configuration.VerifySubmissions(submissions), func(verdict error) bool {
 		return errors.Is(verdict, protocol.ErrInvalidSubmission) || errors.Is(verdict, protocol.ErrUnsigned)
 	})
 }

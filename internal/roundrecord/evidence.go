@@ -31,6 +31,37 @@ type Evidence struct {
 	CheckShare *CheckShare           `json:"check_share,omitempty"`
 	Receipt    *protocol.Receipt     `json:"receipt,omitempty"`
 	Expiry     *protocol.LookupProof `json:"expiry,omitempty"`
+	// KeyHeader determines the key of Round, if NeedsKeyHeader. Key has its commitments, unless it is the first.
+	KeyHeader *protocol.SignedHeader `json:"key_header,omitempty"`
+	Key       protocol.JointKey      `json:"key,omitzero"`
+}
+
+// DependsOnKey reports whether the verdict on e can depend on the encryption key of its round.
+func (e Evidence) DependsOnKey() bool {
+	return e.Kind == protocol.EvidenceInvalidBatch || e.Version == protocol.TranscriptVersion
+}
+
+// NeedsKeyHeader reports whether e proves nothing without KeyHeader: under another key, an honest record is invalid.
+func (e Evidence) NeedsKeyHeader(c *protocol.Configuration) bool {
+	return e.DependsOnKey() && e.Round > protocol.KeyDelay && c.Settings(e.Round).HasKeyEpochs
+}
+
+// FindKeyID returns the ID of the key of e.Round, for evidence that DependsOnKey.
+func (e Evidence) FindKeyID(c *protocol.Configuration) (protocol.Hash, error) {
+	if e.KeyHeader == nil && e.NeedsKeyHeader(c) {
+		return protocol.Hash{}, fmt.Errorf("%w: key_header is missing", protocol.ErrInvalidEvidence)
+	} else if e.KeyHeader == nil {
+		return c.Network().ID, nil
+	}
+	if err := e.KeyHeader.Verify(c.Network()); err != nil {
+		return protocol.Hash{}, fmt.Errorf("%w: key_header: %w", protocol.ErrInvalidEvidence, err)
+	}
+	keyID, isFound := e.KeyHeader.FindKeyID(e.Round)
+	if !isFound {
+		return keyID, fmt.Errorf("%w: key_header of round %d does not determine the key of round %d",
+			protocol.ErrInvalidEvidence, e.KeyHeader.Round, e.Round)
+	}
+	return keyID, nil
 }
 
 // DecodeEvidence returns the records in evidence. The caller verifies the result.

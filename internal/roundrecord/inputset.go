@@ -43,17 +43,20 @@ func GetMinInputCount(c *protocol.Configuration, round, lastLabel uint64) int {
 // Value.CandidateTips, in any order and with repeats; previous is the input set of round-1,
 // which must be sorted. It overwrites candidates, and the sorted result shares their memory.
 //
-// The input set is the candidates minus previous. A set below GetMinInputCount is empty
-// instead, and so is a round after the final one. The other cases reproduce the rules of
-// labels without IsOnTimeEnforced.
+// The input set is the candidates minus previous, and minus a label of the previous key. A set
+// below GetMinInputCount is empty instead, and so is a round after the final one or of a lost key.
+// The other cases reproduce the rules of labels without IsOnTimeEnforced.
 func SelectInputSet(c *protocol.Configuration, round uint64, candidates, previous []protocol.SubmissionID) []protocol.SubmissionID {
 	settings := c.Settings(round)
-	if settings.IsAfterFinalRound(round) {
+	if settings.IsAfterFinalRound(round) || c.Keys().Find(round).IsLost(round) {
 		return nil
 	}
 	parallel.Sort(candidates, protocol.SubmissionID.Compare)
 	inputs := subtractIDs(slices.Compact(candidates), previous)
 	previousLabelCount, _ := slices.BinarySearchFunc(inputs, protocol.SubmissionID{Label: round}, protocol.SubmissionID.Compare)
+	if c.Keys().IsLastLabel(round - 1) {
+		inputs, previousLabelCount = inputs[previousLabelCount:], 0
+	}
 	isFinal := round == settings.FinalRound
 
 	if !settings.IsMinSizeEnforced {

@@ -11,7 +11,8 @@ import (
 // NewHeader returns the header of round, whose decision c must include.
 func NewHeader(c *protocol.Configuration, round uint64, previous protocol.Hash, inputCount int, inputRoot, outputRoot protocol.Hash) protocol.Header {
 	return protocol.Header{Version: protocol.FormatVersion, NetworkID: c.Network().ID, Round: round, Previous: previous,
-		Configuration: c.Hash(round), InputCount: inputCount, InputRoot: inputRoot, OutputRoot: outputRoot}
+		Configuration: c.Hash(round), InputCount: inputCount, InputRoot: inputRoot, OutputRoot: outputRoot,
+		HeaderKeys: c.GetHeaderKeys(round)}
 }
 
 // NewSignedHeader returns header with its hash and a sorted copy of signatures.

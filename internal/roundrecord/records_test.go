@@ -33,6 +33,8 @@ func visitFieldChanges(value reflect.Value, path string, check func(path string)
 	case reflect.Array:
 		visitFieldChanges(value.Index(value.Len()-1), path, check)
 		return
+	case reflect.Bool:
+		value.SetBool(true)
 	case reflect.String:
 		value.SetString("changed")
 	case reflect.Int, reflect.Int64:

@@ -19,13 +19,20 @@ type TranscriptRecords struct {
 	PreviousDecision *Decision                   `json:"previous_decision,omitempty"`
 	Amendments       []protocol.AdoptedAmendment `json:"amendments,omitempty"` // Those of earlier rounds.
 	Decision         Decision                    `json:"decision"`
-	Shuffles         []ShuffleV1                 `json:"shuffles,omitempty"` // Format 1 only.
-	Shares           []ShareV1                   `json:"shares,omitempty"`   // Format 1 only.
-	Mix              Mix                         `json:"mix,omitzero"`       // Zero in an empty round and in format 1.
+	// Key is zero unless NeedsJointKey.
+	Key      protocol.JointKey `json:"key,omitzero"`
+	Shuffles []ShuffleV1       `json:"shuffles,omitempty"` // Format 1 only.
+	Shares   []ShareV1         `json:"shares,omitempty"`   // Format 1 only.
+	Mix      Mix               `json:"mix,omitzero"`       // Zero in an empty round and in format 1.
+}
+
+// NeedsJointKey reports whether the transcript of header holds the commitments of its key.
+func NeedsJointKey(header protocol.Header) bool {
+	return header.InputCount > 0 && !header.KeyID.IsZero() && header.KeyID != header.NetworkID
 }
 
 // NewTranscriptRecords returns the records of the round of decision. c must
-// include the amendments of all earlier rounds. The caller sets Mix.
+// include the amendments of all earlier rounds. The caller sets Key and Mix.
 func NewTranscriptRecords(c *protocol.Configuration, previousHeader *protocol.SignedHeader, previousDecision *Decision, decision Decision) TranscriptRecords {
 	return TranscriptRecords{Version: protocol.TranscriptVersion, PreviousHeader: previousHeader, PreviousDecision: previousDecision,
 		Amendments: c.Amendments(decision.Round - 1), Decision: decision}

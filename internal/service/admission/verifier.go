@@ -237,14 +237,17 @@ func (v *verifier) runReceivePasses() {
 		for _, received := range batches {
 			candidates = append(candidates, received.candidates...)
 		}
-		v.verifyCandidates(v.window.Load().Configuration, candidates)
+		configuration := v.window.Load().Configuration
+		v.verifyCandidates(configuration, candidates)
 		var valid []receivedBatch
 		validCount, waitingPeerCount := 0, 0
 		for _, received := range batches {
 			header := received.Batch.Header
+			keyID := configuration.Keys().Find(header.Label).ID
 			if received.isValid() {
 				valid, validCount = append(valid, received), validCount+header.Count
-			} else if header.Label > lastAccusedLabels[header.Source] && roundrecord.IsBatchProvablyInvalid(header, v.network, received.Body.data) {
+			} else if header.Label > lastAccusedLabels[header.Source] &&
+				roundrecord.IsBatchProvablyInvalid(header, v.network, keyID, received.Body.data) {
 				lastAccusedLabels[header.Source] = header.Label
 				v.host.reportInvalidBatch(received)
 			}

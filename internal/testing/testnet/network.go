@@ -28,6 +28,9 @@ type Network struct {
 	KeyShares    []*decrypt.KeyShare
 	Committee    *decrypt.Committee
 	Encryptor    *protocol.Encryptor
+	// KeyID and JointKey name the key to which the four fields above belong.
+	KeyID    protocol.Hash
+	JointKey protocol.JointKey
 }
 
 // GenerateSigningKey returns a fresh Ed25519 key pair.
@@ -82,20 +85,38 @@ func NewWithMarker(lastMarker protocol.Marker, operatorCount int, options ...fun
 
 // generateJointKey runs every operator's part of key generation.
 func (n *Network) generateJointKey() {
+	dealings := n.createDealings()
+	for _, dealing := range dealings {
+		n.Dealings = append(n.Dealings, roundrecord.NewDealing(dealing.Commitments, dealing.EncryptedShares))
+	}
+	n.ID = n.ComputeID()
+	n.Signatures = n.SignAs(ListOperators(n.OperatorCount()), n.Statement())
+	n.KeyID, n.Encryptor = n.ID, cryptotest.Must(protocol.NewEncryptor(n.Network))
+	n.setKey(dealings)
+}
+
+func (n *Network) newCeremony() dkg.Ceremony {
 	ceremony := dkg.Ceremony{ID: n.CeremonyID, Roster: n.RosterHash(), Threshold: n.Quorum()}
 	for _, operator := range n.Operators {
 		ceremony.ShareKeys = append(ceremony.ShareKeys, operator.ShareKey)
 	}
-	var dealings []dkg.Dealing
+	return ceremony
+}
+
+func (n *Network) createDealings() (dealings []dkg.Dealing) {
 	for _, dealer := range n.Operators {
-		dealing := cryptotest.Must(ceremony.CreateDealing(dealer.Index))
-		dealings, n.Dealings = append(dealings, dealing), append(n.Dealings, roundrecord.NewDealing(dealing.Commitments, dealing.EncryptedShares))
+		dealings = append(dealings, cryptotest.Must(n.newCeremony().CreateDealing(dealer.Index)))
 	}
-	n.ID = n.ComputeID()
-	n.Signatures = n.SignAs(ListOperators(n.OperatorCount()), n.Statement())
-	n.Committee, n.Encryptor = cryptotest.Must(roundrecord.DeriveCommittee(n.Network)), cryptotest.Must(protocol.NewEncryptor(n.Network))
+	return dealings
+}
+
+// setKey replaces the commitments and the shares by those of dealings.
+func (n *Network) setKey(dealings []dkg.Dealing) {
+	n.JointKey = cryptotest.Must(roundrecord.SumDealings(n.Quorum(), dealings))
+	n.Committee = cryptotest.Must(decrypt.DecodeCommittee(n.OperatorCount(), n.Quorum(), n.JointKey.Commitments))
+	n.ShareValues, n.KeyShares = nil, nil
 	for i, shareKey := range n.ShareKeys {
-		secrets := cryptotest.Must(ceremony.RecoverShare(dealings, i+1, shareKey))
+		secrets := cryptotest.Must(n.newCeremony().RecoverShare(dealings, i+1, shareKey))
 		n.ShareValues = append(n.ShareValues, secrets)
 		n.KeyShares = append(n.KeyShares, cryptotest.Must(n.Committee.NewKeyShare(i+1, secrets)))
 	}
@@ -134,11 +155,11 @@ func (n *Network) SignHeader(header protocol.Header) protocol.SignedHeader {
 	return roundrecord.NewSignedHeader(header, n.SignQuorum(header.Statement()))
 }
 
-// ApproveAmendment returns amendment with its version and a quorum of approvals.
+// ApproveAmendment returns amendment with its version and the approvals that it needs.
 // ExpiryRound defaults to 1000.
 func (n *Network) ApproveAmendment(amendment protocol.Amendment) protocol.Amendment {
 	amendment.Version, amendment.ExpiryRound = protocol.FormatVersion, cmp.Or(amendment.ExpiryRound, 1000)
-	amendment.Approvals = n.SignQuorum(amendment.Statement())
+	amendment.Approvals = n.SignAs(ListOperators(amendment.CountRequiredApprovals(n)), amendment.Statement())
 	return amendment
 }
 

@@ -20,6 +20,7 @@ type RoundPlan struct {
 	Batches    []Batch     // Everything under the decided tips.
 	Amendments []protocol.Amendment
 	Shufflers  []int // Nil for all operators, in order.
+	IsKeyLost  bool
 }
 
 // Transcript is a round in memory. A test can change any part and rerun the
@@ -52,6 +53,9 @@ func (n *Network) NewTranscript(plan RoundPlan) *Transcript {
 		if roundrecord.NeedsPreviousDecision(configuration, round) {
 			previousDecision, batches = &previous.Records.Decision, previous.appendCarriedBatches(batches)
 		}
+	}
+	if plan.IsKeyLost {
+		configuration = configuration.WithKeys(configuration.Keys().MarkLost(round))
 	}
 	decision := n.NewDecision(round, findTips(plan.Batches), plan.Amendments...)
 	t := &Transcript{
@@ -142,6 +146,9 @@ func (t *Transcript) SetInputs(submissions []*protocol.Submission) {
 	ids := roundrecord.ComputeIDs(t.Network.ID, submissions)
 	t.Files[protocol.InputsFile], t.Files[protocol.SubmissionsFile] = roundrecord.EncodeIDs(ids), roundrecord.JoinSubmissions(submissions)
 	t.Header.InputCount, t.Header.InputRoot = len(ids), roundrecord.ComputeIDRoot(ids)
+	if t.Records.Key = (protocol.JointKey{}); roundrecord.NeedsJointKey(t.Header.Header) {
+		t.Records.Key = t.Network.JointKey
+	}
 }
 
 // SetOutputs replaces the outputs file and the header's output root, and signs the header.

@@ -23,7 +23,7 @@ test("ceremony_id gives every marker up to the genesis marker", () => {
 
 test("a client submits and looks up across an unknown marker, and a verifier stops at it", async (t) => {
   const net = await startNetwork(t, 3);
-  const headers = [await net.publishRound(["a"], [createMarker(1), createMarker(2)]), await net.publishRound(["b"], [createMarker(3)])];
+  const headers = [await net.publishRound(["a"], [createMarker(1), createMarker(2)]), await net.publishRound(["b"], [createMarker(4)])];
   for (let round = 3; round <= 4; round++) await net.publishRound();
   advanceClock(t, net, 4);
   const client = net.createClient();
@@ -40,7 +40,7 @@ test("a client submits and looks up across an unknown marker, and a verifier sto
     countDownload(request);
     return request.forward();
   });
-  await assert.rejects(verifyRound(client, headers[1], {}), (error) => error.failure.class === "unknown_marker" && /marker 3.*upgrade/.test(error.message));
+  await assert.rejects(verifyRound(client, headers[1], {}), (error) => error.failure.class === "unknown_marker" && /marker 4.*upgrade/.test(error.message));
   assert.equal(downloadCount, 1);
 
   // One operator cannot stop the verifier early by serving the later round's transcript.
