@@ -10,17 +10,15 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"os"
+	"path/filepath"
 	"slices"
-	"strconv"
-	"strings"
 	"sync"
 
-	"petrel.example/petrel/internal/machine"
+	"petrel.example/petrel/internal/platform/durable"
 	"petrel.example/petrel/internal/store"
 	"petrel.example/petrel/protocol"
 )
-
-const bodyPrefix = "body/"
 
 // Key names a body. It precedes the header of a new batch, and batches with equal bodies share it.
 type Key struct {
@@ -32,18 +30,6 @@ type Key struct {
 // NewKey returns the key of the body of header.
 func NewKey(header protocol.BatchHeader) Key { return Key{Label: header.Label, BodyHash: header.Body} }
 
-func formatLabelPrefix(label uint64) string { return fmt.Sprintf("%s%d/", bodyPrefix, label) }
-
-func (k Key) format() string { return formatLabelPrefix(k.Label) + k.BodyHash.String() }
-
-func parseKey(text string) (key Key, err error) {
-	label, hash, _ := strings.Cut(strings.TrimPrefix(text, bodyPrefix), "/")
-	if key.Label, err = strconv.ParseUint(label, 10, 64); err == nil {
-		err = key.BodyHash.UnmarshalText([]byte(hash))
-	}
-	return key, err
-}
-
 // Body is the concatenated submissions of a batch.
 type Body struct {
 	_    struct{} `cbor:",toarray"`
@@ -51,15 +37,21 @@ type Body struct {
 	Data []byte
 }
 
-// Disk is one worker's bodies. It is safe for concurrent use.
+// Disk is one worker's bodies, each written once to an append-only file of its label. It is safe for concurrent use.
 type Disk struct {
-	records       *store.Store
+	directory     string
 	reportFailure func(error)
 
-	// writeMutex keeps keys consistent with records.
-	writeMutex sync.Mutex
-	mutex      sync.Mutex // It guards the rest.
-	keys       map[Key]struct{}
+	writeMutex sync.Mutex // It guards the next four.
+	segments   []*segment
+	// appended has the segments that this process has created, by label.
+	appended map[uint64]*segment
+	buffer   []byte
+	// writeErr is final, because a sync that follows a failed one can succeed without the data.
+	writeErr error
+
+	mutex     sync.Mutex // It guards the rest.
+	locations map[Key]location
 	// nextCommit collects the bodies that arrive during a sync, or is nil.
 	nextCommit *commit
 }
@@ -71,45 +63,47 @@ type commit struct {
 	err    error
 }
 
-// OpenDisk opens or creates directory. Damaged data counts as none. After a call of
-// reportFailure the disk returns no body, so its worker must leave the layout.
+// OpenDisk opens or creates directory. Damaged data counts as none, and the coordinator finds out what
+// is missing. After a call of reportFailure, the worker must leave the layout.
 func OpenDisk(directory string, reportFailure func(error)) (*Disk, error) {
-	if err := store.Create(directory); err != nil {
+	if err := cmp.Or(durable.MakeDirectory(directory, 0o700), store.CheckFreeSpace(directory)); err != nil {
 		return nil, err
 	}
-	records, err := store.Open(directory, store.Options{IsTrusted: true})
+	entries, err := os.ReadDir(directory)
 	if err != nil {
 		return nil, err
 	}
-	d := &Disk{records: records, reportFailure: reportFailure, keys: map[Key]struct{}{}}
-	err = records.Scan(bodyPrefix, func(text string, _ []byte) error {
-		key, err := parseKey(text)
-		d.keys[key] = struct{}{}
-		return err
-	})
-	if err == nil {
-		err = records.MarkRecovered() // The coordinator finds out what is missing.
+	d := &Disk{
+		directory: directory, reportFailure: reportFailure, appended: map[uint64]*segment{}, locations: map[Key]location{},
 	}
-	if err != nil {
-		records.Close()
-		return nil, err
+	paths := []string{directory}
+	for _, entry := range entries {
+		if label, isSegment := parseSegmentName(entry.Name()); isSegment {
+			file, err := os.Open(filepath.Join(directory, entry.Name()))
+			if err != nil {
+				return nil, errors.Join(err, d.Close())
+			}
+			opened := &segment{File: file, label: label}
+			opened.scanRecords(d.locations)
+			d.segments, paths = append(d.segments, opened), append(paths, file.Name())
+		}
+	}
+	// The previous process may have ended between a write and its sync.
+	if err := durable.SyncPaths(paths...); err != nil {
+		return nil, errors.Join(err, d.Close())
 	}
 	return d, nil
 }
 
-// Close releases the directory.
-func (d *Disk) Close() error { return d.records.Close() }
-
-// applyWrites needs writeMutex.
-func (d *Disk) applyWrites(writes []machine.Write, updateKeys func()) error {
-	if err := d.records.Apply(writes); err != nil {
-		d.reportFailure(fmt.Errorf("store batches: %w", err))
-		return err
+// Close makes all later writes and reads fail.
+func (d *Disk) Close() (err error) {
+	d.writeMutex.Lock()
+	defer d.writeMutex.Unlock()
+	for _, opened := range d.segments {
+		err = errors.Join(err, opened.Close())
 	}
-	d.mutex.Lock()
-	defer d.mutex.Unlock()
-	updateKeys()
-	return nil
+	d.segments, d.writeErr = nil, os.ErrClosed
+	return err
 }
 
 // putBodies returns once bodies are synced. The calls that arrive during one sync share the next.
@@ -131,37 +125,93 @@ func (d *Disk) putBodies(bodies []Body) error {
 	return joined.err
 }
 
+// writeBodies needs writeMutex.
 func (d *Disk) writeBodies(bodies []Body) error {
-	writes := make([]machine.Write, len(bodies))
-	for index, body := range bodies {
-		writes[index] = machine.Write{Key: body.Key.format(), Value: body.Data}
-	}
-	return d.applyWrites(writes, func() {
-		for _, body := range bodies {
-			d.keys[body.Key] = struct{}{}
+	byLabel := map[uint64][]Body{}
+	for _, body := range bodies {
+		if _, isStored := d.findLocation(body.Key); !isStored {
+			byLabel[body.Key.Label] = append(byLabel[body.Key.Label], body)
 		}
-	})
+	}
+	for label, added := range byLabel {
+		if d.writeErr != nil {
+			break
+		}
+		if d.writeErr = d.appendBodies(label, added); d.writeErr != nil {
+			d.reportFailure(fmt.Errorf("store batches: %w", d.writeErr))
+		}
+	}
+	return d.writeErr
+}
+
+func (d *Disk) appendBodies(label uint64, bodies []Body) error {
+	if d.appended[label] == nil {
+		created, err := createSegment(d.directory, label)
+		if err != nil {
+			return err
+		}
+		d.appended[label], d.segments = created, append(d.segments, created)
+	}
+	target, added := d.appended[label], make(map[Key]location, len(bodies))
+	for _, body := range bodies {
+		d.buffer = appendRecord(d.buffer[:0], body)
+		if _, err := target.Write(d.buffer); err != nil {
+			return err
+		}
+		added[body.Key] = location{target, target.size, len(d.buffer)}
+		target.size += int64(len(d.buffer))
+	}
+	if err := target.Sync(); err != nil {
+		return err
+	}
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	maps.Copy(d.locations, added)
+	return nil
 }
 
 // DeleteLabelsBelow is the only deletion. Deleting an unused body could hit an equal one that has been acked.
-func (d *Disk) DeleteLabelsBelow(firstLabel uint64) error {
+func (d *Disk) DeleteLabelsBelow(firstLabel uint64) (err error) {
+	// Freeing the blocks of a large file takes long, so no write waits for it.
+	for _, deleted := range d.takeSegmentsBelow(firstLabel) {
+		err = errors.Join(err, os.Remove(deleted.Name()), deleted.Close())
+	}
+	if err != nil {
+		d.reportFailure(fmt.Errorf("delete batches: %w", err))
+	}
+	return err
+}
+
+func (d *Disk) takeSegmentsBelow(firstLabel uint64) (taken []*segment) {
 	d.writeMutex.Lock()
 	defer d.writeMutex.Unlock()
-	var writes []machine.Write
-	isDeleted := map[uint64]bool{}
-	for _, key := range d.listKeys() {
-		if key.Label < firstLabel && !isDeleted[key.Label] {
-			isDeleted[key.Label], writes = true, append(writes, machine.Write{Key: formatLabelPrefix(key.Label), IsPrefixDelete: true})
+	d.segments = slices.DeleteFunc(d.segments, func(opened *segment) bool {
+		if opened.label < firstLabel {
+			taken = append(taken, opened)
+			delete(d.appended, opened.label)
 		}
-	}
-	return d.applyWrites(writes, func() {
-		maps.DeleteFunc(d.keys, func(key Key, _ struct{}) bool { return isDeleted[key.Label] })
+		return opened.label < firstLabel
 	})
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	maps.DeleteFunc(d.locations, func(key Key, _ location) bool { return key.Label < firstLabel })
+	return taken
+}
+
+func (d *Disk) findLocation(key Key) (found location, isStored bool) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	found, isStored = d.locations[key]
+	return found, isStored
 }
 
 func (d *Disk) readBody(key Key) ([]byte, error) {
-	body, err := d.records.Get(key.format())
-	if errors.Is(err, store.ErrFailed) {
+	found, isStored := d.findLocation(key)
+	if !isStored {
+		return nil, fmt.Errorf("body %s of label %d: %w", key.BodyHash, key.Label, store.ErrNotFound)
+	}
+	body, err := found.readBody()
+	if err != nil && !errors.Is(err, os.ErrClosed) { // A deletion closes the file.
 		d.reportFailure(fmt.Errorf("read a batch: %w", err))
 	}
 	return body, err
@@ -170,5 +220,5 @@ func (d *Disk) readBody(key Key) ([]byte, error) {
 func (d *Disk) listKeys() []Key {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	return slices.Collect(maps.Keys(d.keys))
+	return slices.Collect(maps.Keys(d.locations))
 }
