@@ -79,6 +79,7 @@ func newMetrics(operator *Operator) *metrics {
 	factory.NewGauge(prometheus.GaugeOpts{
 		Name: "petrel_start_time_seconds", Help: "When the operator last started. Unlike process_start_time_seconds, it changes when the process restarts itself.",
 	}).SetToCurrentTime()
+	registry.MustRegister(admission.StepSeconds)
 	registry.MustRegister(m, collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	return m
 }

@@ -93,8 +93,7 @@ type Service struct {
 
 	capacityWarnings rate.Sometimes
 
-	runningRequestCount atomic.Int64
-	ackRequests         *fairQueue[requestClass, ackRequest]
+	ackRequests *fairQueue[requestClass, ackRequest]
 	// laneMutex is held from the check of a new batch's room until its delivery.
 	laneMutex sync.Mutex
 	// lanes maps a label to its *ownLane. Only the holder of laneMutex changes it.
@@ -185,9 +184,6 @@ func (s *Service) Start(job machine.Job) {
 func (s *Service) IsPending(id protocol.SubmissionID) bool {
 	return s.index.findEntry(id).batch != nil
 }
-
-// CountRequests returns the number of Submit calls in progress.
-func (s *Service) CountRequests() int { return int(s.runningRequestCount.Load()) }
 
 // CountSubmissions returns the number of distinct IDs that this operator has for label.
 func (s *Service) CountSubmissions(label uint64) int { return s.index.countIDs(label, label) }

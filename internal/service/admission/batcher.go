@@ -76,10 +76,11 @@ func (v *verifier) batchCandidates(ctx context.Context, candidates []*candidate,
 	}
 }
 
-// processRequests gives each candidate a batch or a problem.
-func (v *verifier) processRequests(requests []*request) {
+// verifyRequests returns the function that stores the valid candidates. Each candidate then has a batch or a problem.
+func (v *verifier) verifyRequests(requests []*request) (store func()) {
 	var candidates []*candidate
 	var deadline time.Time // The latest, so that one slow client ends no other's wait.
+	startTime := queueStep.recordDuration(slices.MinFunc(requests, compareStartTimes).startTime)
 	for _, queued := range requests {
 		if queued.ctx.Err() != nil {
 			refuseAll(queued.candidates, problemTimeout)
@@ -89,9 +90,10 @@ func (v *verifier) processRequests(requests []*request) {
 		candidates, deadline = append(candidates, queued.candidates...), getLaterTime(deadline, requestDeadline)
 	}
 	if len(candidates) == 0 {
-		return
+		return func() {}
 	}
 	screened := v.host.screenCandidates(candidates)
+	startTime = screenStep.recordDuration(startTime)
 	candidates = screened.refuseCandidates(candidates)
 	unverified := slices.DeleteFunc(slices.Clone(candidates), func(c *candidate) bool { return c.isVerified })
 	if len(unverified) > 0 {
@@ -119,12 +121,17 @@ func (v *verifier) processRequests(requests []*request) {
 			parcels = append(parcels, newParcel(accepted))
 		}
 	}
-	v.submitParcels(parcels, deadline)
-	for _, c := range repeated {
-		first := firstByID[c.id]
-		c.entry, c.parcel, c.problem = first.entry, first.parcel, first.problem
+	startTime = verifyStep.recordDuration(startTime)
+	return func() {
+		v.submitParcels(parcels, startTime, deadline)
+		for _, c := range repeated {
+			first := firstByID[c.id]
+			c.entry, c.parcel, c.problem = first.entry, first.parcel, first.problem
+		}
 	}
 }
+
+func compareStartTimes(a, b *request) int { return a.startTime.Compare(b.startTime) }
 
 // refuseCandidates returns the candidates without a problem. It refuses a new ID beyond the capacity
 // before its verification, so that overload does not take the cores from the rounds.
@@ -162,7 +169,7 @@ func (l labelRoom) selectCandidates(candidates []*candidate) (accepted []*candid
 }
 
 // submitParcels stores parcels, and has them signed. A worker keeps a refused one until its label is deleted.
-func (v *verifier) submitParcels(parcels []*parcel, deadline time.Time) {
+func (v *verifier) submitParcels(parcels []*parcel, startTime, deadline time.Time) {
 	if len(parcels) == 0 {
 		return
 	}
@@ -171,6 +178,7 @@ func (v *verifier) submitParcels(parcels []*parcel, deadline time.Time) {
 		bodies[index] = batchstore.Body{Key: p.Key, Data: p.Body.data}
 	}
 	holders, err := v.host.syncBodies(bodies)
+	defer appendStep.recordDuration(storeStep.recordDuration(startTime))
 	for _, p := range parcels {
 		problem := ProblemNoLayout
 		if err == nil {
@@ -185,7 +193,7 @@ func (v *verifier) submitParcels(parcels []*parcel, deadline time.Time) {
 }
 
 // storeBatches takes the valid batches of peers. It fails only with the layout or a disk, and the machine then fetches them.
-func (v *verifier) storeBatches(batches []receivedBatch) {
+func (v *verifier) storeBatches(batches []receivedBatch, startTime time.Time) {
 	bodies := make([]batchstore.Body, len(batches))
 	for index, received := range batches {
 		bodies[index] = batchstore.Body{Key: batchstore.NewKey(received.Batch.Header), Data: received.Body.data}
@@ -194,6 +202,7 @@ func (v *verifier) storeBatches(batches []receivedBatch) {
 	if err != nil {
 		return
 	}
+	defer peerReportStep.recordDuration(peerStoreStep.recordDuration(startTime))
 	stored := make([]storedBatch, len(batches))
 	for index, received := range batches {
 		stored[index] = received.storedBatch

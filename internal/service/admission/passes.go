@@ -4,6 +4,8 @@ import (
 	"context"
 	"sync/atomic"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 )
 
 // A pass verifies the submissions that have arrived since the last one. This file decides
@@ -70,4 +72,32 @@ func (p *passSchedule) waitForBatcherShare(ctx context.Context) int {
 	case <-ctx.Done():
 	}
 	return passSize / peerCount
+}
+
+// maxWorkerStoringPassCount lets a worker verify on while a holder's disk or the coordinator takes several intervals.
+const maxWorkerStoringPassCount = 8
+
+// storagePipeline stores the results of passes while the next ones verify.
+type storagePipeline struct {
+	passes       errgroup.Group
+	isConcurrent bool
+}
+
+// newStoragePipeline stores at most maxPassCount passes at once. With 0, each is stored before the next starts,
+// which keeps the order of a peer's batches and finds every copy in the index.
+func newStoragePipeline(maxPassCount int) *storagePipeline {
+	p := &storagePipeline{isConcurrent: maxPassCount > 0}
+	p.passes.SetLimit(maxPassCount)
+	return p
+}
+
+func (p *storagePipeline) startPass(store func()) {
+	if !p.isConcurrent {
+		store()
+		return
+	}
+	p.passes.Go(func() error {
+		store()
+		return nil
+	})
 }

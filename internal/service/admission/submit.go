@@ -39,8 +39,6 @@ var errReplyTimeout = errors.New("the reply timeout has passed")
 func (s *Service) Submit(ctx context.Context, submissions [][]byte) []wire.SubmitResult {
 	ctx, cancel := context.WithTimeoutCause(ctx, replyTimeout, errReplyTimeout)
 	defer cancel()
-	s.runningRequestCount.Add(1)
-	defer s.runningRequestCount.Add(-1)
 
 	current := s.getConditions()
 	candidates := make([]*candidate, len(submissions))

@@ -48,6 +48,9 @@ type verifier struct {
 	window   atomic.Pointer[intake.Window]
 	refusals refusalCache
 	passes   passSchedule
+	// maxStoringPassCount is the argument of newStoragePipeline.
+	maxStoringPassCount int
+
 	requests *fairQueue[requestClass, *request]
 	received *fairQueue[int, receivedBatch]
 	// receiveBudgets[peer] bounds the submissions from peer that await verification.
@@ -158,17 +161,24 @@ func (v *verifier) runRequest(queued *request, candidates []*candidate) {
 
 // runRequestPasses batches the requests that have arrived since the last pass.
 func (v *verifier) runRequestPasses() {
+	storage := newStoragePipeline(v.maxStoringPassCount)
+	defer storage.passes.Wait()
 	for {
 		requests := v.requests.waitForItems(v.ctx, v.passes.waitForBatcherShare(v.ctx))
 		if requests == nil {
 			return
 		}
 		startTime, submissionCount := time.Now(), 0
-		v.processRequests(requests)
-		for _, processed := range requests {
-			submissionCount += len(processed.candidates)
-			close(processed.isDone)
+		for _, queued := range requests {
+			submissionCount += len(queued.candidates)
 		}
+		store := v.verifyRequests(requests)
+		storage.startPass(func() {
+			store()
+			for _, processed := range requests {
+				close(processed.isDone)
+			}
+		})
 		time.Sleep(v.passes.getBatchInterval(submissionCount/len(requests)) - time.Since(startTime))
 	}
 }
@@ -187,8 +197,11 @@ func (v *verifier) refuseOverdueRequests() {
 type receivedBatch struct {
 	storedBatch
 	// candidates is empty if the body contradicts the header.
-	candidates []*candidate
+	candidates  []*candidate
+	arrivalTime time.Time
 }
+
+func compareArrivalTimes(a, b receivedBatch) int { return a.arrivalTime.Compare(b.arrivalTime) }
 
 func (r receivedBatch) isValid() bool {
 	return len(r.candidates) > 0 && !slices.ContainsFunc(r.candidates, func(c *candidate) bool { return c.problem != nil })
@@ -208,6 +221,7 @@ func (v *verifier) parseFrame(sender int, frame batchFrame) (received receivedBa
 	if frame.Batch.Verify(v.network) != nil {
 		return received, false
 	}
+	received.arrivalTime = time.Now()
 	submissions, ids, err := roundrecord.ParseBatchBody(frame.Batch.Header, v.network.ID, frame.Body)
 	for i, submission := range submissions {
 		received.candidates = append(received.candidates, newCandidate(submission, ids[i]))
@@ -226,13 +240,15 @@ func (v *verifier) queueBatch(received receivedBatch) (isQueued bool) {
 // runReceivePasses verifies the batches of all peers together, which makes small batches almost as cheap as large
 // ones. It stores the valid ones, and reports at most one invalid batch for each source and label.
 func (v *verifier) runReceivePasses() {
-	lastAccusedLabels := map[int]uint64{}
+	lastAccusedLabels, storage := map[int]uint64{}, newStoragePipeline(v.maxStoringPassCount)
+	defer storage.passes.Wait()
 	for {
 		batches := v.received.waitForItems(v.ctx, passSize)
 		if batches == nil {
 			return
 		}
-		nextPassTime := time.Now().Add(v.passes.getReceiveInterval())
+		startTime := peerQueueStep.recordDuration(slices.MinFunc(batches, compareArrivalTimes).arrivalTime)
+		nextPassTime := startTime.Add(v.passes.getReceiveInterval())
 		var candidates []*candidate
 		for _, received := range batches {
 			candidates = append(candidates, received.candidates...)
@@ -258,8 +274,9 @@ func (v *verifier) runReceivePasses() {
 			waitingPeerCount = v.received.countKeys()
 		}
 		v.passes.endReceivePass(waitingPeerCount)
+		verifiedTime := peerVerifyStep.recordDuration(startTime)
 		if len(valid) > 0 {
-			v.storeBatches(valid)
+			storage.startPass(func() { v.storeBatches(valid, verifiedTime) })
 		}
 		time.Sleep(time.Until(nextPassTime))
 	}

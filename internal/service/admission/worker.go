@@ -53,7 +53,7 @@ type sourceUsage struct{ submissionCount, batchCount int }
 func StartWorker(layout *pool.Layout, config WorkerConfig) *Worker {
 	w := &Worker{config: config, layout: layout, usage: map[labelSource]sourceUsage{}}
 	w.verifier = newVerifier(layout.Context, config.Network, config.GetClientKey, w)
-	w.passes.otherWorkerCount = len(layout.Workers) - 1
+	w.passes.otherWorkerCount, w.maxStoringPassCount = len(layout.Workers)-1, maxWorkerStoringPassCount
 	w.hasWindow, w.setHasWindow = context.WithCancel(w.ctx)
 	w.holder = batchstore.StartHolder(layout, config.Disk, w.refillRows)
 	windowMethod.Handle(layout.Mux, w.setWindow)

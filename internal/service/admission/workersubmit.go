@@ -155,11 +155,12 @@ func (w *Worker) submitParcel(p *parcel, deadline time.Time) *wire.Problem {
 func (w *Worker) sendParcel(p *parcel, deadline time.Time) acksResult {
 	ctx, cancel := context.WithTimeout(w.ctx, intake.AckTimeout)
 	defer cancel()
-	tip := roundrecord.NewTip(p.header)
+	tip, startTime := roundrecord.NewTip(p.header), time.Now()
 	signature, err := signatureMethod.Call(ctx, w.layout.Coordinator, tip)
 	if err != nil {
 		return acksResult{Problem: problemTimeout}
 	}
+	defer acksStep.recordDuration(signatureStep.recordDuration(startTime))
 	w.config.Broadcast(machine.Encode(batchFrame{roundrecord.SignedBatchHeader{Header: p.header, Signature: signature}, p.Body.data}))
 	result, err := acksMethod.Call(ctx, w.layout.Coordinator, acksRequest{tip, time.Until(deadline)})
 	if err != nil {
