@@ -339,6 +339,11 @@ components:
         input_count: {type: integer}
         input_root: {$ref: "#/components/schemas/Bytes32"}
         output_root: {$ref: "#/components/schemas/Bytes32"}
+        key_id: {$ref: "#/components/schemas/Bytes32"}
+        key_first_label: {$ref: "#/components/schemas/RoundNumber"}
+        next_key_id: {$ref: "#/components/schemas/Bytes32"}
+        next_key_first_label: {$ref: "#/components/schemas/RoundNumber"}
+        key_lost: {type: boolean}
         header_hash: {$ref: "#/components/schemas/Bytes32"}
         signatures: {type: array, items: {$ref: "#/components/schemas/Signature"}}
     Round:
@@ -469,6 +474,19 @@ components:
       properties:
         amendments: {type: array, items: {$ref: "#/components/schemas/AdoptedAmendment"}}
         header: {$ref: "#/components/schemas/SignedHeader"}
+        keys: {type: array, items: {$ref: "#/components/schemas/JointKey"}, description: "The keys that `header` names, except for the network's first key."}
+    JointKey:
+      type: object
+      required: [commitments]
+      properties:
+        commitments: {type: array, items: {type: array, items: {$ref: "#/components/schemas/Bytes32"}}}
+    KeyChange:
+      type: object
+      required: [id, parent, roster]
+      properties:
+        id: {$ref: "#/components/schemas/Bytes32"}
+        parent: {$ref: "#/components/schemas/Bytes32"}
+        roster: {$ref: "#/components/schemas/Bytes32"}
     Predecessor:
       type: object
       required: [network, header]
@@ -494,6 +512,7 @@ components:
         max_round_size: {type: integer}
         final_round: {$ref: "#/components/schemas/RoundNumber"}
         successor: {$ref: "#/components/schemas/Bytes32"}
+        key: {$ref: "#/components/schemas/KeyChange"}
         approvals: {type: array, items: {$ref: "#/components/schemas/Signature"}}
     AddressChange:
       type: object
@@ -512,6 +531,7 @@ components:
         genesis_time: {$ref: "#/components/schemas/Time"}
         round_duration_seconds: {type: number}
         max_message_delay_seconds: {type: number}
+        key_epoch_duration_seconds: {type: number}
         release_delay_seconds: {type: number}
         min_round_size: {type: integer}
         max_round_size: {type: integer}
@@ -647,6 +667,8 @@ components:
         proof: {$ref: "#/components/schemas/ProofRecord"}
         slice_share: {$ref: "#/components/schemas/SliceShare"}
         check_share: {$ref: "#/components/schemas/CheckShare"}
+        key_header: {$ref: "#/components/schemas/SignedHeader"}
+        key: {$ref: "#/components/schemas/JointKey"}
     Statement:
       type: object
       required: [type, round, slot, digest]
