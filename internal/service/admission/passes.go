@@ -74,8 +74,8 @@ func (p *passSchedule) waitForBatcherShare(ctx context.Context) int {
 	return passSize / peerCount
 }
 
-// maxWorkerStoringPassCount lets a worker verify on while a holder's disk or the coordinator takes several intervals.
-const maxWorkerStoringPassCount = 8
+// maxWorkerStoringPassCount is small, so that a slow disk or coordinator still gets fewer and larger batches.
+const maxWorkerStoringPassCount = 2
 
 // storagePipeline stores the results of passes while the next ones verify.
 type storagePipeline struct {
