@@ -13,13 +13,16 @@ import (
 )
 
 const (
-	defaultSeedCount, shortSeedCount = 2000, 100
-	maxReportedFailures              = 10
+	defaultSeedCount, supermajoritySeedCount, anyTimingSeedCount = 2000, 108, 48
+	shortSeedDivisor                                             = 20
+	// minCoveringSeedCount seeds of all fault models exercise everything that Coverage counts.
+	minCoveringSeedCount = 100
+	maxReportedFailures  = 10
 )
 
 var (
 	firstSeed = flag.Uint64("first-seed", 0, "first seed of TestSeeds and TestSearch")
-	seedCount = flag.Int("seed-count", 0, "number of seeds of TestSeeds (default 2000, or 100 with -short)")
+	seedCount = flag.Int("seed-count", 0, "number of seeds of TestSeeds and TestLiarsAtAnyTiming (default by test)")
 )
 
 func TestMain(m *testing.M) {
@@ -29,9 +32,34 @@ func TestMain(m *testing.M) {
 }
 
 func TestSeeds(t *testing.T) {
-	count := cmp.Or(*seedCount, defaultSeedCount)
+	t.Run("majority", func(t *testing.T) {
+		runSeeds(t, defaultSeedCount, simulator.Majority, simulator.RunSeed)
+	})
+	t.Run("supermajority", func(t *testing.T) {
+		runSeeds(t, supermajoritySeedCount, simulator.Supermajority, simulator.RunSeed)
+	})
+}
+
+func TestLiarsAtAnyTiming(t *testing.T) {
+	runSeeds(t, anyTimingSeedCount, simulator.Supermajority, simulator.RunSeedAtAnyTiming)
+}
+
+// The faults of TestLiarsAtAnyTiming would prove nothing if five of nine resisted them too.
+func TestLiarsAtAnyTimingForkMajority(t *testing.T) {
+	for seed := range uint64(anyTimingSeedCount) {
+		if simulator.RunSeedAtAnyTiming(simulator.Majority, seed).Coverage["forks"] > 0 {
+			return
+		}
+	}
+	t.Errorf("none of %d seeds forks", anyTimingSeedCount)
+}
+
+func runSeeds(t *testing.T, defaultCount int, roster simulator.Roster,
+	runSeed func(simulator.Roster, uint64) simulator.SeedResult,
+) {
+	count := cmp.Or(*seedCount, defaultCount)
 	if testing.Short() {
-		count = cmp.Or(*seedCount, shortSeedCount)
+		count = cmp.Or(*seedCount, defaultCount/shortSeedDivisor)
 	}
 	var failureCount atomic.Int64
 	var mutex sync.Mutex
@@ -40,7 +68,7 @@ func TestSeeds(t *testing.T) {
 		if failureCount.Load() >= maxReportedFailures {
 			return
 		}
-		result := simulator.RunSeed(*firstSeed + uint64(offset))
+		result := runSeed(roster, *firstSeed+uint64(offset))
 		if result.Err != nil {
 			failureCount.Add(1)
 			t.Error(result.Err)
@@ -53,7 +81,7 @@ func TestSeeds(t *testing.T) {
 	})
 	t.Logf("%d seeds: %v", count, total)
 	for name, seen := range total {
-		if seen == 0 && count >= shortSeedCount && failureCount.Load() == 0 {
+		if seen == 0 && count >= minCoveringSeedCount && failureCount.Load() == 0 {
 			t.Errorf("%d seeds cover no %s", count, name)
 		}
 	}
@@ -61,7 +89,8 @@ func TestSeeds(t *testing.T) {
 
 func TestSeedReplaysExactly(t *testing.T) {
 	simulator.RunInParallel(simulator.FaultModelCount, func(seed int) {
-		first, second := simulator.RunSeed(uint64(seed)), simulator.RunSeed(uint64(seed))
+		first := simulator.RunSeed(simulator.Majority, uint64(seed))
+		second := simulator.RunSeed(simulator.Majority, uint64(seed))
 		if first.Checksum != second.Checksum || first.Duration != second.Duration {
 			t.Errorf("seed %d: checksum %08x at %v, then %08x at %v",
 				seed, first.Checksum, first.Duration, second.Checksum, second.Duration)

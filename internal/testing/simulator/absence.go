@@ -46,7 +46,7 @@ func (w *world) drawAbsence() absence {
 // runLongAbsence lets the coalition, if there is one, rewrite history for the operators that return.
 func (w *world) runLongAbsence(a absence) {
 	w.logf("absence %+v", a)
-	present, liars := allOperators&^a.operators, w.coalition.members
+	present, liars := w.getAllOperators()&^a.operators, w.coalition.members
 	if liars != 0 {
 		w.checker.fifthFault = a.operators
 	}
@@ -54,8 +54,9 @@ func (w *world) runLongAbsence(a absence) {
 	if a.isCutOff {
 		repair := w.partition(a.operators)
 		w.skipRounds(present, a.roundCount)
-		// Four liars and an isolated operator are five faults. A fork may halt operators, and must not leak.
-		w.checker.isForkAllowed = liars != 0
+		// Four liars and an isolated operator are five faults. With a majority quorum, a
+		// fork may then halt operators, and must not leak.
+		w.checker.isForkAllowed = liars != 0 && !protocol.IsSupermajority(w.network)
 		repair()
 		w.schedule(a.headStart, w.blockLinks(present&^liars, a.operators))
 		w.schedule(a.headStart, w.blockLinks(a.operators, present&^liars))
@@ -113,27 +114,27 @@ func (c *coalition) rewriteRound(victim *node, update agreement.Update) {
 		return
 	}
 	c.rewrittenRounds[round] = true
-	if !c.getNode(agreement.GetLeader(round, 0, operatorCount)).isMalicious() {
+	if !c.getNode(agreement.GetLeader(round, 0, len(c.nodes))).isMalicious() {
 		c.deliver(c.drawMember(), recipient, 0, agreement.Decided{Decision: *c.checker.getRound(round).decision})
 		c.pushBatches(victim, round)
 		return
 	}
 	// Without a batch of the coalition the round may be empty, which would prove a label expired.
-	c.offerValue(recipient, update.Seals[0], c.drawBool(50))
+	c.offerValue(recipient, update.Seals[:1], c.drawBool(50))
 }
 
-// offerValue sends recipients a new value with honestSeal, and the members' votes and commits
+// offerValue sends recipients a new value with honestSeals, and the members' votes and commits
 // for it in view 0, which a member must lead.
-func (c *coalition) offerValue(recipients machine.OperatorSet, honestSeal roundrecord.Seal, addsBatch bool) {
-	round := honestSeal.Round
-	leader := c.getNode(agreement.GetLeader(round, 0, operatorCount))
+func (c *coalition) offerValue(recipients machine.OperatorSet, honestSeals []roundrecord.Seal, addsBatch bool) {
+	round := honestSeals[0].Round
+	leader := c.getNode(agreement.GetLeader(round, 0, len(c.nodes)))
 	var tips []roundrecord.Tip
 	if addsBatch {
 		lane := intake.NewLane(round, leader.index, c.random.Uint64())
 		tips = append(tips, roundrecord.NewTip(c.appendBatch(lane, leader.index, c.newSubmissionIDs(round, 2*c.network.MinRoundSize)).Header))
 	}
 	c.applyToNodes(recipients, func(victim *node) { c.pushBatches(victim, round) })
-	seals := []roundrecord.Seal{honestSeal}
+	seals := slices.Clone(honestSeals)
 	for _, member := range c.listNodes(c.members) {
 		seals = append(seals, roundrecord.NewSeal(machinetest.Keys{Self: member.index}, round, tips, nil))
 	}

@@ -7,14 +7,11 @@ import (
 	"petrel.example/petrel/internal/machine/agreement"
 	"petrel.example/petrel/internal/machine/cascade/gossip"
 	"petrel.example/petrel/internal/machine/intake"
-	"petrel.example/petrel/internal/machine/machinetest"
 	"petrel.example/petrel/internal/machine/publish"
 	"petrel.example/petrel/internal/machine/release"
 	"petrel.example/petrel/internal/roundrecord"
 	"petrel.example/petrel/protocol"
 )
-
-var verifier = machinetest.Keys{RosterSize: operatorCount}
 
 // checker checks the invariants against everything that leaves an honest operator.
 // It assumes that malicious operators sign anything: a receipt or a decision counts
@@ -36,8 +33,8 @@ type checker struct {
 
 	signers          map[protocol.Statement]machine.OperatorSet
 	signedDigests    map[signerSlot]protocol.Hash
-	sealedRounds     [operatorCount + 1]uint64
-	closedRounds     [operatorCount + 1]uint64
+	sealedRounds     [maxOperatorCount + 1]uint64
+	closedRounds     [maxOperatorCount + 1]uint64
 	rounds           map[uint64]*roundHistory
 	headers          []protocol.SignedHeader
 	publishedIn      map[protocol.SubmissionID]uint64
@@ -90,7 +87,8 @@ func (c *checker) getPossibleSigners(statement protocol.Statement) machine.Opera
 // canDecide reports whether statement is a commit or an early commit with enough possible signers for a decision.
 func (c *checker) canDecide(statement protocol.Statement) bool {
 	signers := c.getPossibleSigners(statement)
-	return statement.Type == protocol.TypeCommit && signers.Len() >= quorum || statement.Type == protocol.TypeEarlyCommit && signers == allOperators
+	return statement.Type == protocol.TypeCommit && signers.Len() >= c.network.Quorum() ||
+		statement.Type == protocol.TypeEarlyCommit && signers == c.getAllOperators()
 }
 
 func (c *checker) observeMessage(sender *node, message machine.Message) {
@@ -194,7 +192,7 @@ func (c *checker) observeSignature(signer int, statement protocol.Statement) {
 // With two, a client could be shown both the publication and the expiry of one ID.
 func (c *checker) observeEndorsement(signer int, statement protocol.Statement) {
 	c.observeSignature(signer, statement)
-	if c.getPossibleSigners(statement).Len() < quorum || c.isSecondHeaderAllowed {
+	if c.getPossibleSigners(statement).Len() < c.network.Quorum() || c.isSecondHeaderAllowed {
 		return
 	}
 	history := c.getRound(statement.Round)
@@ -218,7 +216,7 @@ func (c *checker) observeShare(n *node, stage roundrecord.Stage) {
 	shuffled, history := c.contents[stage.OutputList], c.getRound(stage.Round)
 	isDecided := func(value protocol.Hash) bool { return slices.Contains(history.decidedValues, value) }
 	switch {
-	case shuffled.shufflers.Len() < quorum:
+	case shuffled.shufflers.Len() < c.network.Quorum():
 		c.failf("P5: operator %d decrypts round %d after %d shuffles", n.index, stage.Round, shuffled.shufflers.Len())
 	case !shuffled.verifiers.Contains(n.index):
 		c.failf("P5: operator %d decrypts a chain of round %d that it has not verified", n.index, stage.Round)
@@ -242,7 +240,7 @@ func (c *checker) observeDataLoss(n *node) {
 }
 
 func (c *checker) observeEvidence(n *node, evidence roundrecord.Evidence) {
-	if err := evidence.VerifyRecords(verifier); err != nil {
+	if err := evidence.VerifyRecords(c.getKeys(0)); err != nil {
 		c.failf("operator %d: %w", n.index, err)
 	}
 	if evidence.Kind == protocol.EvidenceTwoDecisions {

@@ -25,7 +25,7 @@ func setDefaultTimeouts(network *protocol.Network) {
 // omitSeals makes the first four leaders of round malicious. They propose no seal of omitted.
 func (w *world) omitSeals(round uint64, omitted machine.OperatorSet) {
 	for view := range uint64(maxFaultCount) {
-		w.coalition.members.Add(agreement.GetLeader(round, view, operatorCount))
+		w.coalition.members.Add(agreement.GetLeader(round, view, len(w.nodes)))
 	}
 	w.coalition.leaderTactics, w.coalition.omittedSealers = []leaderTactic{proposeFewestBatches}, omitted
 }
@@ -246,7 +246,7 @@ func TestLiarsThatNameMissingBatchAreReportedAndMeetDeadline(t *testing.T) {
 
 // skipTo stops all operators until shortly before deadline, which saves the events of an idle network.
 func (w *world) skipTo(deadline time.Duration) {
-	w.applyToNodes(allOperators, (*node).crash)
+	w.applyToNodes(w.getAllOperators(), (*node).crash)
 	w.runUntil(deadline-time.Second, nil)
 	w.startNodes()
 	w.runUntil(deadline, nil)

@@ -24,7 +24,9 @@ type closingTactics struct {
 }
 
 func (c *coalition) drawClosingTactics() closingTactics {
-	drawVictims := func() machine.OperatorSet { return drawItem(c.world, 0, 0, allOperators, c.drawSubset(allOperators)) }
+	drawVictims := func() machine.OperatorSet {
+		return drawItem(c.world, 0, 0, c.getAllOperators(), c.drawSubset(c.getAllOperators()))
+	}
 	return closingTactics{drawVictims(), drawVictims(), drawVictims(), 0}
 }
 
@@ -38,7 +40,7 @@ func (c *coalition) falsifyClosingTips(sender int, recipient *node, message agre
 
 // completeCloses answers the close of the honest sender with those of all members.
 func (c *coalition) completeCloses(sender *node, sent agreement.Close) {
-	if !(c.completesClosesOf | c.rewritesHistoryFor).Contains(sender.index) || len(sent.Signatures) == quorum {
+	if !(c.completesClosesOf | c.rewritesHistoryFor).Contains(sender.index) || len(sent.Signatures) == c.network.Quorum() {
 		return
 	}
 	message := agreement.Close{Round: sent.Round, Signatures: machinetest.SignAll(c.members, sent.Statement())}
@@ -56,12 +58,17 @@ func (c *coalition) deliverBatch(recipient *node, ids []protocol.SubmissionID) *
 	return sent
 }
 
+// repeatBatch gives recipients a member's batch, without delay.
+func (c *coalition) repeatBatch(recipients machine.OperatorSet, sent *batch) {
+	c.applyToNodes(recipients, func(n *node) { n.process.scheduleResult(0, sent.newResult(sent.Header.Source)) })
+}
+
 // skipHolderWait makes n ack sent at once. The closing
 // tips must protect a receipt even then.
 func (n *node) skipHolderWait(sent *batch) {
 	p, message := n.process, intake.HeldTips{Tips: []roundrecord.Tip{roundrecord.NewTip(sent.Header)}}
 	p.scheduleStep(0, func() {
-		for peer := range (allOperators &^ newSet(n.index)).All() {
+		for peer := range (n.getAllOperators() &^ newSet(n.index)).All() {
 			p.replica.HandleMessage(peer, message)
 		}
 	})
@@ -79,13 +86,18 @@ func (c *coalition) requestAcks(label uint64) {
 	c.deliver(c.drawMember(), c.getHonest(), 0, intake.AckRequest{Collections: collections})
 }
 
-// schedulePrivateBatches collects single honest acks at the edges of each label's window.
+// schedulePrivateBatches collects as few honest acks as a receipt needs, at the edges of each label's window.
 func (c *coalition) schedulePrivateBatches() {
 	for range c.random.IntN(2 * lastLabel) {
 		label := 1 + c.random.Uint64N(lastLabel)
 		delay, count := c.drawSubmissionTime(label), drawItem(c.world, 1, c.network.MinRoundSize)
 		c.schedule(delay, func() {
-			c.deliverBatch(drawItem(c.world, c.listNodes(c.getHonest())...), c.newSubmissionIDs(label, count))
+			recipient := drawItem(c.world, c.listNodes(c.getHonest())...)
+			sent := c.deliverBatch(recipient, c.newSubmissionIDs(label, count))
+			if protocol.IsSupermajority(c.network) {
+				others := c.drawOperators(c.getHonest()&^newSet(recipient.index), c.network.Quorum()-c.members.Len()-1)
+				c.repeatBatch(others, sent)
+			}
 		})
 		c.schedule(delay+c.drawDuration(4*delta), func() { c.requestAcks(label) })
 	}

@@ -1,7 +1,7 @@
-// Package simulator runs nine production replicas in virtual time, with modelled cryptography,
-// disks and network. It injects faults and malicious behaviour, and checks the promises of
+// Package simulator runs the production replicas of a Roster in virtual time, with modelled
+// cryptography, disks and network. It injects faults and malicious behaviour, and checks the promises of
 // docs/security.md: one output for each receipt (P1), the right outputs (P2), one history (P3),
-// publication on time (P4), five verified shuffles (P5), and one decrypted input set a round,
+// publication on time (P4), a quorum of verified shuffles (P5), and one decrypted input set a round,
 // which unlinkability needs (P6). Rounds must also publish after as many crashes as status allows.
 //
 // A run is determined exactly by its input, which is data:

@@ -21,7 +21,7 @@ type faultInjector struct {
 	// permanentPercent is the probability that a fault lasts until stop.
 	permanentPercent int
 
-	snapshots [operatorCount + 1]*disk
+	snapshots [maxOperatorCount + 1]*disk
 	repairs   []func()
 }
 
@@ -37,7 +37,8 @@ func (w *world) blockLinks(senders, recipients machine.OperatorSet) (repair func
 
 // partition cuts side off from all other operators, and returns the repair.
 func (w *world) partition(side machine.OperatorSet) (repair func()) {
-	repairOutbound, repairInbound := w.blockLinks(side, allOperators&^side), w.blockLinks(allOperators&^side, side)
+	others := w.getAllOperators() &^ side
+	repairOutbound, repairInbound := w.blockLinks(side, others), w.blockLinks(others, side)
 	return func() {
 		repairOutbound()
 		repairInbound()
@@ -52,8 +53,8 @@ func (w *world) degradeLinks(side machine.OperatorSet, lossPercent int, jitter t
 			l.lossPercent += sign * lossPercent
 			l.extraJitter += time.Duration(sign) * jitter
 		}
-		w.updateLinks(side, allOperators, update)
-		w.updateLinks(allOperators&^side, side, update)
+		w.updateLinks(side, w.getAllOperators(), update)
+		w.updateLinks(w.getAllOperators()&^side, side, update)
 	}
 	change(1)
 	return func() { change(-1) }
@@ -95,7 +96,7 @@ func (f *faultInjector) injectFault(victims machine.OperatorSet) {
 	if f.targets == 0 {
 		return
 	}
-	others := allOperators &^ victims
+	others := f.getAllOperators() &^ victims
 	switch f.random.IntN(10) {
 	case 0, 1:
 		f.scheduleRepair(f.partition(victims))
@@ -187,7 +188,7 @@ func (w *world) stepClock(n *node, step, duration time.Duration, audience machin
 func (w *world) scheduleClockStep() {
 	n := drawItem(w, w.listNodes(w.timely)...)
 	step, duration := drawItem(w, 24*time.Hour, w.drawDuration(4*roundDuration)), w.drawDuration(drawItem(w, 4*delta, 2*roundDuration))
-	audience := drawItem(w, newSet(n.index), allOperators, w.drawSubset(allOperators))
+	audience := drawItem(w, newSet(n.index), w.getAllOperators(), w.drawSubset(w.getAllOperators()))
 	// A clock that is wrong at the first step of its process counts as a faulty operator.
 	w.schedule(2*tickInterval+w.drawDuration(w.getCutoff(lastLabel)), func() { w.stepClock(n, step, duration, audience) })
 }

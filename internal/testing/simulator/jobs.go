@@ -25,7 +25,7 @@ type batch struct {
 	ids []protocol.SubmissionID
 	// ackers holds the honest operators whose acks have left them, for the label as the target and for the next round.
 	ackers      [2]machine.OperatorSet
-	ackedAt     [2][operatorCount + 1]time.Duration // The latest such ack, by roster index.
+	ackedAt     [2][maxOperatorCount + 1]time.Duration // The latest such ack, by roster index.
 	hasReceipts bool
 }
 

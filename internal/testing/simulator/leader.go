@@ -156,11 +156,11 @@ func (r *roundPlan) openView(state agreement.State) *viewPlan {
 }
 
 func (r *roundPlan) getLeader(view *viewPlan) *node {
-	return r.getNode(agreement.GetLeader(r.round, view.View, operatorCount))
+	return r.getNode(agreement.GetLeader(r.round, view.View, len(r.nodes)))
 }
 
 func (r *roundPlan) leadView(view *viewPlan) {
-	honest, honestCount := r.getHonest(), quorum-r.members.Len()
+	honest, honestCount := r.getHonest(), r.network.Quorum()-r.members.Len()
 	if len(r.honestSeals) < honestCount {
 		r.schedule(r.delta/2, func() { r.leadView(view) })
 		return
@@ -206,7 +206,7 @@ func (r *roundPlan) leadView(view *viewPlan) {
 func (r *roundPlan) propose(view *viewPlan, recipients machine.OperatorSet, delay time.Duration) {
 	// The rotation makes consecutive values differ.
 	r.honestSeals = append(r.honestSeals[1:], r.honestSeals[0])
-	seals := slices.Clone(r.honestSeals[:quorum-r.members.Len()])
+	seals := slices.Clone(r.honestSeals[:r.network.Quorum()-r.members.Len()])
 	for _, member := range r.listNodes(r.members) {
 		seals = append(seals, r.createSeal(member.index, view.tactic == proposeBadSeals))
 	}
@@ -232,7 +232,7 @@ func (r *roundPlan) sendProposal(view *viewPlan, recipients machine.OperatorSet,
 func (r *roundPlan) observeVote(view *viewPlan, voter int, proposal agreement.Proposal) {
 	statement := newStatement(protocol.TypeVote, r.round, view.View, proposal.Digest)
 	signers := r.checker.getPossibleSigners(statement)
-	if signers.Len() < quorum || r.withheld != nil && r.withheld.View > view.View {
+	if signers.Len() < r.network.Quorum() || r.withheld != nil && r.withheld.View > view.View {
 		return
 	}
 	r.withheld = &agreement.Certificate{View: view.View, Proposal: proposal, Votes: machinetest.SignAll(signers, statement)}

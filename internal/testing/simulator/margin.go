@@ -37,7 +37,8 @@ func (n *node) getAvailable() (available machine.OperatorSet) {
 func (w *world) checkMargin() {
 	var reports []machine.OperatorSet
 	for _, n := range w.nodes {
-		if available := n.getAvailable() &^ n.getStatus().SlowOperators; n.isResponsive() && available.Len() >= quorum {
+		available := n.getAvailable() &^ n.getStatus().SlowOperators
+		if n.isResponsive() && available.Len() >= w.network.Quorum() {
 			reports = append(reports, available)
 		}
 	}
@@ -45,7 +46,7 @@ func (w *world) checkMargin() {
 		return
 	}
 	available := drawItem(w, reports...)
-	victims := w.drawOperators(available, available.Len()-quorum)
+	victims := w.drawOperators(available, available.Len()-w.network.Quorum())
 	w.logf("margin check: %09b count as available", available)
 	w.timely = 0
 	w.checker.marginCheckCount++
@@ -69,16 +70,16 @@ func (w *world) waitUntilReady(n *node) {
 
 // runSuccessiveLosses never has more than four faults at once, and up to nine in all.
 func (w *world) runSuccessiveLosses() {
-	w.applyToNodes(allOperators, w.waitUntilReady)
+	w.applyToNodes(w.getAllOperators(), w.waitUntilReady)
 	w.runFor(w.drawDuration(2 * roundDuration))
-	gone := w.drawOperators(allOperators, drawItem(w, 0, 1, 1, 2, 3))
+	gone := w.drawOperators(w.getAllOperators(), drawItem(w, 0, 1, 1, 2, 3))
 	w.applyToNodes(gone, (*node).crash)
-	var snapshots [operatorCount + 1]disk
-	w.applyToNodes(allOperators, func(n *node) { snapshots[n.index] = n.disk.clone() })
+	var snapshots [maxOperatorCount + 1]disk
+	w.applyToNodes(w.getAllOperators(), func(n *node) { snapshots[n.index] = n.disk.clone() })
 	for range 1 + w.random.IntN(6) {
-		w.submitFullLabel(allOperators &^ gone)
+		w.submitFullLabel(w.getAllOperators() &^ gone)
 		w.runFor(w.drawDuration(drawItem(w, delta, roundDuration)))
-		n := drawItem(w, w.listNodes(allOperators&^gone)...)
+		n := drawItem(w, w.listNodes(w.getAllOperators()&^gone)...)
 		w.restoreDisk(n, drawItem(w, newEmptyDisk(), snapshots[n.index]))
 	}
 	w.runFor(statusSettleTime)

@@ -156,8 +156,8 @@ func (c *coalition) assistDecryption(victim *node, round uint64) {
 	}
 	var order []int
 	var stageEpoch uint64
-	for view := range uint64(operatorCount) {
-		operator, excluded := agreement.GetLeader(round, view, operatorCount), victim.process.excluded[round]
+	for view := range uint64(len(c.nodes)) {
+		operator, excluded := agreement.GetLeader(round, view, len(c.nodes)), victim.process.excluded[round]
 		if ring := c.rings[round]; ring != nil && !excluded.Contains(int(ring[0])) {
 			operator, stageEpoch = int(ring[view]), 1
 		}

@@ -91,7 +91,7 @@ func (n *node) start() {
 	p.replica = replica.New(replica.Config{
 		Self:       n.index,
 		Network:    n.network,
-		Keys:       machinetest.Keys{Self: n.index, RosterSize: operatorCount},
+		Keys:       n.getKeys(n.index),
 		IsDataLost: n.disk.isLost,
 		Host:       n.host,
 		Nonce:      n.random.Uint64(),
@@ -233,5 +233,5 @@ func (p *process) release(effects machine.Effects) {
 
 func (n *node) isReady() bool {
 	available := n.getAvailable()
-	return available.Contains(n.index) && available.Len() >= quorum
+	return available.Contains(n.index) && available.Len() >= n.network.Quorum()
 }

@@ -50,7 +50,7 @@ func TestRegionThatReturnsAmongLiarsDecryptsNoSecondInputSet(t *testing.T) {
 	groups := []machine.OperatorSet{first, second}
 	w.filterLink = func(sender, _ int, message machine.Message) bool {
 		if update, _ := message.(agreement.Update); len(update.Seals) > 0 && len(groups) > 0 && groups[0].Contains(sender) {
-			w.coalition.offerValue(groups[0], update.Seals[0], true)
+			w.coalition.offerValue(groups[0], update.Seals[:1], true)
 			groups = groups[1:]
 		}
 		return true

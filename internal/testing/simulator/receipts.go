@@ -19,17 +19,20 @@ type receiptChecker struct {
 }
 
 func (c *checker) observeReceipt(receipt intake.IssueReceipts) {
-	if err := protocol.VerifyQuorum(verifier, receipt.Tip.AckStatement(), receipt.Acks); err != nil {
+	if err := protocol.VerifyAcks(c.getKeys(0), receipt.Tip.AckStatement(), receipt.Acks); err != nil {
 		c.failf("receipt: %w", err)
 	}
 	c.addReceipts(c.batches[receipt.Tip.Hash])
 }
 
-// observeAck counts a receipt as soon as an entry could build it. A malicious entry combines any acks.
+// observeAck counts a receipt as soon as an entry could build it. A malicious entry combines
+// any acks that sign one statement.
 func (c *checker) observeAck(signer int, ack intake.Ack) {
 	acked := c.batches[ack.Tip.Hash]
 	for offset := range acked.ackers {
-		if c.coalition.members != 0 || ack.Target == intake.AnyTarget || ack.Target == ack.Tip.Label+uint64(offset) {
+		targeted := intake.Ack{Tip: ack.Tip, Target: ack.Tip.Label + uint64(offset)}
+		isValid := c.getKeys(0).Verify(targeted.Statement(c.network), ack.Signature) == nil
+		if isValid && (c.coalition.members != 0 || ack.Target == intake.AnyTarget || ack.Target == targeted.Target) {
 			acked.ackers[offset].Add(signer)
 			acked.ackedAt[offset][signer] = c.now
 		}
@@ -38,7 +41,7 @@ func (c *checker) observeAck(signer int, ack intake.Ack) {
 				acked.ackers[offset].Remove(acker)
 			}
 		}
-		if (acked.ackers[offset] | c.coalition.members).Len() >= quorum {
+		if (acked.ackers[offset] | c.coalition.members).Len() >= c.network.Quorum() {
 			c.addReceipts(acked)
 		}
 	}

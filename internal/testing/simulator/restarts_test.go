@@ -7,6 +7,7 @@ import (
 	"petrel.example/petrel/internal/machine"
 	"petrel.example/petrel/internal/machine/agreement"
 	"petrel.example/petrel/internal/machine/publish"
+	"petrel.example/petrel/internal/roundrecord"
 	"petrel.example/petrel/internal/testing/knownbug"
 	"petrel.example/petrel/protocol"
 )
@@ -59,12 +60,18 @@ func (w *world) takeViolation() (violation error) {
 // offerTwoValues makes the first leaders malicious. They offer each of sides its own decision of round 1.
 func (w *world) offerTwoValues(sides ...machine.OperatorSet) {
 	w.coalition.members, w.checker.isForkAllowed = firstLeaders, true
-	w.coalition.strategy = strategy{isSilent: true, assistsDecryption: true, closingTactics: closingTactics{completesClosesOf: allOperators}}
+	w.coalition.strategy = strategy{isSilent: true, assistsDecryption: true, closingTactics: closingTactics{completesClosesOf: w.getAllOperators()}}
+	var seals []roundrecord.Seal
+	var sealers machine.OperatorSet
+	honestSealCount := w.network.Quorum() - firstLeaders.Len()
 	w.filterLink = func(sender, _ int, message machine.Message) bool {
-		update, _ := message.(agreement.Update)
+		if update, _ := message.(agreement.Update); len(update.Seals) > 0 && !sealers.Contains(sender) {
+			seals = append(seals, update.Seals[0])
+			sealers.Add(sender)
+		}
 		for index, side := range sides {
-			if len(update.Seals) > 0 && side.Contains(sender) {
-				w.coalition.offerValue(side, update.Seals[0], true)
+			if side&sealers != 0 && len(seals) >= honestSealCount {
+				w.coalition.offerValue(side, seals[len(seals)-honestSealCount:], true)
 				sides[index] = 0
 			}
 		}
@@ -194,12 +201,21 @@ func TestForkWithShortLivedProcessesDecryptsNoSecondInputSet(t *testing.T) {
 	}
 }
 
-// runForkWithRestarts forks round 1 with the default timeouts, between sides that are linkDelay apart.
-// Side i restarts firstRestarts[i] after the cutoff and then after each lifetime, unless that offset is 0.
+// runForkWithRestarts forks round 1 with the default timeouts, by splitWithRestarts.
 func runForkWithRestarts(t *testing.T, sides [2]machine.OperatorSet, firstRestarts [2]time.Duration, lifetime, linkDelay time.Duration) *world {
 	w := startScenario(t, 1, setDefaultTimeouts)
 	w.skipTo(w.getCutoff(1) - 2*w.network.ReleaseDelay)
 	w.offerTwoValues(sides[0], sides[1])
+	w.splitWithRestarts(sides, firstRestarts, lifetime, linkDelay)
+	if w.err == nil && len(w.checker.getRound(1).decidedValues) != 2 {
+		t.Fatal("the round has not forked")
+	}
+	return w
+}
+
+// splitWithRestarts runs round 1 between sides that are linkDelay apart. Side i restarts firstRestarts[i]
+// after the cutoff and then after each lifetime, unless that offset is 0.
+func (w *world) splitWithRestarts(sides [2]machine.OperatorSet, firstRestarts [2]time.Duration, lifetime, linkDelay time.Duration) {
 	for index, side := range sides {
 		w.updateLinks(side, sides[1-index], func(l *link) { l.delay = linkDelay })
 		if firstRestarts[index] > 0 {
@@ -212,11 +228,7 @@ func runForkWithRestarts(t *testing.T, sides [2]machine.OperatorSet, firstRestar
 		}
 	}
 	w.runUntil(w.getCutoff(1)+publicationDeadline, nil)
-	if w.err == nil && len(w.checker.getRound(1).decidedValues) != 2 {
-		t.Fatal("the round has not forked")
-	}
 	w.checkOneInputSetReleased(1)
-	return w
 }
 
 // Each process outlives a message delay, but two processes of different sides never do so together.

@@ -21,7 +21,11 @@ func startScenario(t testing.TB, seed uint64, options ...func(*protocol.Network)
 
 // newScenario is startScenario before the operators' first step.
 func newScenario(t testing.TB, seed uint64, options ...func(*protocol.Network)) *world {
-	w := newWorld(seed)
+	return newRosterScenario(t, Majority, seed, options...)
+}
+
+func newRosterScenario(t testing.TB, roster Roster, seed uint64, options ...func(*protocol.Network)) *world {
+	w := newRosterWorld(roster, seed)
 	for _, applyOption := range options {
 		applyOption(w.network)
 	}
@@ -30,7 +34,7 @@ func newScenario(t testing.TB, seed uint64, options ...func(*protocol.Network)) 
 			t.Errorf("seed %d: %v", seed, w.err)
 		}
 	})
-	w.updateLinks(allOperators, allOperators, func(l *link) { l.delay = 30 * time.Millisecond })
+	w.updateLinks(w.getAllOperators(), w.getAllOperators(), func(l *link) { l.delay = 30 * time.Millisecond })
 	w.startNodes()
 	return w
 }

@@ -21,13 +21,16 @@ const (
 	// lostDisks adds up to four operators that come back with old or empty disks.
 	lostDisks faultModel = "lost disks"
 	// faultyMinority is any fault, undeclared rollbacks included, at four operators.
-	// The other five must publish before the faults end.
+	// The others must publish before the faults end.
 	faultyMinority faultModel = "faulty minority"
 	// maliciousMinority makes some or all of those four malicious.
 	maliciousMinority faultModel = "malicious minority"
 	// maliciousWithDelays is beyond the fault model: four malicious operators, and honest
 	// messages that take several times Δ. A fork must end in a halt, not in a leak.
 	maliciousWithDelays faultModel = "malicious minority with delays"
+	// maliciousAtAnyTiming replaces maliciousWithDelays if the quorum is a supermajority. It adds crashFaults at
+	// every honest operator, and allows no fork.
+	maliciousAtAnyTiming faultModel = "malicious minority at any timing"
 	// longAbsence brings operators back after 1 to 1,000 rounds, with slow or hostile catch-up.
 	longAbsence faultModel = "long absence"
 	// successiveLosses removes operators for good, and then replaces disks one at a time.
@@ -40,7 +43,13 @@ var faultModels = []faultModel{
 	longAbsence, successiveLosses,
 }
 
-func getFaultModel(seed uint64) faultModel { return faultModels[seed%uint64(len(faultModels))] }
+func (w *world) getFaultModel(seed uint64) faultModel {
+	model := faultModels[seed%uint64(len(faultModels))]
+	if model == maliciousWithDelays && protocol.IsSupermajority(w.network) {
+		return maliciousAtAnyTiming
+	}
+	return model
+}
 
 // FaultModelCount consecutive seeds cover all classes of faults.
 var FaultModelCount = len(faultModels)
@@ -53,13 +62,25 @@ type SeedResult struct {
 	Coverage Coverage
 }
 
-// RunSeed runs the whole simulation of seed.
-func RunSeed(seed uint64) SeedResult {
-	w := newWorld(seed)
-	w.runFaultModel(getFaultModel(seed))
+// RunSeed runs the whole simulation of seed in a network of roster.
+func RunSeed(roster Roster, seed uint64) SeedResult {
+	w := newRosterWorld(roster, seed)
+	return w.runSeed(seed, w.getFaultModel(seed))
+}
+
+// RunSeedAtAnyTiming is RunSeed with four malicious operators, and any crashes, partitions and delays of the others.
+func RunSeedAtAnyTiming(roster Roster, seed uint64) SeedResult {
+	result := newRosterWorld(roster, seed).runSeed(seed, maliciousAtAnyTiming)
+	delete(result.Coverage, "lost disks") // One would be a fifth malicious operator.
+	delete(result.Coverage, "margin checks")
+	return result
+}
+
+func (w *world) runSeed(seed uint64, model faultModel) SeedResult {
+	w.runFaultModel(model)
 	result := SeedResult{Checksum: w.checksum, Duration: w.now, Coverage: w.measureCoverage()}
 	if w.err != nil {
-		result.Err = fmt.Errorf("seed %d (%s): %w", seed, getFaultModel(seed), w.err)
+		result.Err = fmt.Errorf("seed %d (%s): %w", seed, model, w.err)
 	}
 	return result
 }
@@ -80,12 +101,28 @@ func (w *world) runFaultModel(model faultModel) {
 		w.runLongAbsence(w.drawAbsence())
 	case successiveLosses:
 		w.runSuccessiveLosses()
+	case maliciousAtAnyTiming:
+		w.injectRandomFaults()
+		// No honest quorum was timely, so all rounds can be overdue, and the liars delay each in turn.
+		for round := uint64(1); round <= lastLabel+1; round++ {
+			w.waitForPublication(w.getHonest(), round)
+		}
 	default:
 		w.runRandomFaults()
 	}
 }
 
 func (w *world) runRandomFaults() {
+	w.injectRandomFaults()
+	w.waitForPublication(w.getHonest(), lastLabel+1)
+	if w.checker.hasForkEvidence {
+		w.runUntil(w.now+3*releaseDelay, nil)
+		w.checkHalted(w.getHonest())
+	}
+}
+
+// injectRandomFaults runs the rounds up to lastLabel with faults, and then repairs those.
+func (w *world) injectRandomFaults() {
 	if w.timely != 0 && w.coalition.members != 0 && w.drawBool(30) {
 		w.scheduleClockStep()
 	}
@@ -110,11 +147,6 @@ func (w *world) runRandomFaults() {
 		w.checkMargin()
 	}
 	w.faults.stop()
-	w.waitForPublication(w.getHonest(), lastLabel+1)
-	if w.checker.hasForkEvidence {
-		w.runUntil(w.now+3*releaseDelay, nil)
-		w.checkHalted(w.getHonest())
-	}
 }
 
 func (w *world) checkHalted(operators machine.OperatorSet) {
@@ -127,18 +159,19 @@ func (w *world) checkHalted(operators machine.OperatorSet) {
 
 func (w *world) configureFaults(model faultModel) {
 	maxDelay := drawItem(w, 10*time.Millisecond, 50*time.Millisecond, maxTimelyDelay)
-	minority := w.drawOperators(allOperators, maxFaultCount)
+	all := w.getAllOperators()
+	minority := w.drawOperators(all, maxFaultCount)
 	if w.drawBool(50) {
 		// Consecutive operators lead consecutive views.
-		minority = (1<<maxFaultCount - 1) << w.random.IntN(quorum+1)
+		minority = (1<<maxFaultCount - 1) << w.random.IntN(w.network.Quorum()+1)
 	}
 	w.faults.stepPercent = drawItem(w, 0, 2, 10)
 	switch model {
 	case crashFaults:
-		w.faults.targets = allOperators
+		w.faults.targets = all
 		w.faults.permanentPercent = drawItem(w, 0, 0, 30)
 	case lostDisks:
-		w.faults.targets, w.faults.diskTargets = allOperators, minority
+		w.faults.targets, w.faults.diskTargets = all, minority
 		w.faults.permanentPercent, w.checker.ignoresUnusedAcks = drawItem(w, 0, 0, 30), true
 	case longAbsence:
 		w.coalition.members = drawItem(w, 0, minority, minority)
@@ -149,7 +182,7 @@ func (w *world) configureFaults(model faultModel) {
 		w.coalition.drawStrategy()
 		fallthrough
 	case faultyMinority:
-		w.timely = allOperators &^ minority
+		w.timely = all &^ minority
 		w.faults.targets = minority &^ w.coalition.members
 		w.faults.diskTargets, w.faults.hidesRollbacks = w.faults.targets, w.drawBool(70)
 		w.faults.permanentPercent = drawItem(w, 0, 30)
@@ -157,9 +190,18 @@ func (w *world) configureFaults(model faultModel) {
 		w.coalition.members, w.checker.isForkAllowed = minority, true
 		w.coalition.strategy = strategy{leaderTactics: []leaderTactic{proposeTwoValues}, revealPercent: 100, assistsDecryption: true}
 		maxDelay = drawItem(w, 2*delta, 4*delta)
+	case maliciousAtAnyTiming:
+		w.coalition.members = drawItem(w, firstLeaders, minority)
+		w.coalition.drawStrategy()
+		w.coalition.leaderTactics = append(w.coalition.leaderTactics, proposeTwoValues)
+		w.coalition.omittedSealers = drawItem(w, 0, w.drawOperators(w.getHonest(), maxFaultCount))
+		w.faults.targets, maxDelay = w.getHonest(), drawItem(w, 50*time.Millisecond, delta, 4*delta)
+		w.faults.repairs = append(w.faults.repairs, func() { // Progress needs timely links in the end.
+			w.updateLinks(all, all, func(l *link) { l.delay = min(l.delay, maxTimelyDelay) })
+		})
 	}
 	minDelay := drawItem(w, 0, maxDelay*3/4)
-	w.updateLinks(allOperators, allOperators, func(l *link) { l.delay = minDelay + w.drawDuration(maxDelay-minDelay) })
+	w.updateLinks(all, all, func(l *link) { l.delay = minDelay + w.drawDuration(maxDelay-minDelay) })
 	maxSkew := drawItem(w, 0, delta/5, delta)
 	for _, n := range w.nodes {
 		n.clockOffset = w.drawDuration(maxSkew) - maxSkew/2
@@ -191,10 +233,10 @@ func (w *world) drawSubmissionTime(label uint64) time.Duration {
 	return w.getCutoff(label) + edge - delta + w.drawDuration(3*delta/2)
 }
 
-// scheduleApprovals has seven operators approve amendment in the first half of round 1.
+// scheduleApprovals has a quorum and two more operators approve amendment in the first half of round 1.
 func (w *world) scheduleApprovals(amendment protocol.Amendment) {
 	amendment.Version, amendment.ExpiryRound = protocol.FormatVersion, lastLabel
-	for _, n := range w.listNodes(w.drawOperators(allOperators, 7)) {
+	for _, n := range w.listNodes(w.drawOperators(w.getAllOperators(), w.network.Quorum()+2)) {
 		p := n.process
 		p.scheduleStep(w.drawDuration(roundDuration/2), func() {
 			w.logf("operator %d approves an amendment: error %v", n.index, p.replica.ApproveAmendment(amendment))
@@ -209,6 +251,9 @@ func (w *world) measureCoverage() Coverage {
 	c := Coverage{"receipts": len(w.checker.receipts), "late receipts": 0, "rounds": len(w.checker.headers),
 		"view changes": 0, "accusations": w.checker.accused.Len(), "forks": 0,
 		"lost disks": w.checker.rolledBack.Len(), "margin checks": w.checker.marginCheckCount}
+	if protocol.IsSupermajority(w.network) {
+		delete(c, "forks") // Each is a violation.
+	}
 	for _, id := range w.checker.receipts {
 		if w.checker.publishedIn[id] > id.Label {
 			c["late receipts"]++
@@ -216,7 +261,9 @@ func (w *world) measureCoverage() Coverage {
 	}
 	for _, history := range w.checker.rounds {
 		c["view changes"] += int(min(history.lastView, 1))
-		c["forks"] += max(len(history.decidedValues)-1, 0)
+		if len(history.decidedValues) > 1 {
+			c["forks"] += len(history.decidedValues) - 1
+		}
 	}
 	return c
 }

@@ -52,7 +52,7 @@ func newLinkState() linkState {
 }
 
 func (p *process) offerFile(spec job.Offer) {
-	for peer := 1; peer <= operatorCount && p.hasResourceModel; peer++ {
+	for peer := 1; peer <= len(p.nodes) && p.hasResourceModel; peer++ {
 		key, offered := offerKey{spec.File, peer}, offerPriority+priority(spec.Urgency)
 		if previous := p.offers[key]; spec.Peers.Contains(peer) {
 			p.offers[key] = min(cmp.Or(previous, offered), offered)
@@ -69,7 +69,7 @@ func (l *linkState) getOfferedPriority(key offerKey) priority {
 }
 
 func (l *linkState) renewOffers(file job.File) {
-	for peer := 1; peer <= operatorCount && len(l.sentCopies) > 0; peer++ {
+	for peer := 1; peer <= maxOperatorCount && len(l.sentCopies) > 0; peer++ {
 		delete(l.sentCopies, offerKey{file, peer})
 	}
 }

@@ -12,10 +12,22 @@ import (
 	"petrel.example/petrel/protocol"
 )
 
+// Roster is the size of a simulated network and of its quorums.
+type Roster struct{ OperatorCount, Quorum int }
+
+// The simulated rosters. Each has maxFaultCount operators outside a quorum.
+var (
+	Majority      = Roster{operatorCount, quorum}
+	Supermajority = Roster{maxOperatorCount, maxOperatorCount - maxFaultCount}
+)
+
 const (
-	operatorCount = 9
-	quorum        = 5
-	maxFaultCount = operatorCount - quorum
+	// operatorCount, quorum and allOperators describe Majority, which plans and most scenarios
+	// use. Code that seeds run takes them from its world.
+	operatorCount    = 9
+	quorum           = 5
+	maxFaultCount    = operatorCount - quorum
+	maxOperatorCount = 13
 
 	roundDuration = 10 * time.Second
 	delta         = 500 * time.Millisecond
@@ -47,7 +59,7 @@ type world struct {
 	wheel   [wheelSize][]event
 
 	nodes []*node // In roster order.
-	links [operatorCount + 1][operatorCount + 1]link
+	links [maxOperatorCount + 1][maxOperatorCount + 1]link
 	// timely holds the honest operators that no fault affects. It is empty or a quorum.
 	timely    machine.OperatorSet
 	coalition *coalition
@@ -86,10 +98,12 @@ type world struct {
 	err          error  // The first violation.
 }
 
-func newWorld(seed uint64) *world {
+func newWorld(seed uint64) *world { return newRosterWorld(Majority, seed) }
+
+func newRosterWorld(roster Roster, seed uint64) *world {
 	w := &world{
 		random:    rand.New(rand.NewPCG(seed, 0)),
-		network:   machinetest.NewNetwork(operatorCount),
+		network:   machinetest.NewNetwork(roster.OperatorCount),
 		batches:   map[protocol.Hash]*batch{},
 		inputSets: map[protocol.Hash][]protocol.SubmissionID{},
 		contents:  map[protocol.Hash]content{},
@@ -98,9 +112,9 @@ func newWorld(seed uint64) *world {
 		printsEvents: PrintsEvents,
 	}
 	w.network.RoundDuration, w.network.MaxMessageDelay, w.network.ReleaseDelay = roundDuration, delta, releaseDelay
-	w.network.MinRoundSize = 1
+	w.network.MinRoundSize, w.network.Threshold = 1, roster.Quorum
 	w.coalition, w.faults, w.checker = newCoalition(w), faultInjector{world: w}, newChecker(w)
-	for index := 1; index <= operatorCount; index++ {
+	for index := 1; index <= roster.OperatorCount; index++ {
 		w.nodes = append(w.nodes, newNode(w, index))
 	}
 	return w
@@ -121,7 +135,14 @@ func (w *world) listNodes(operators machine.OperatorSet) []*node {
 
 const allOperators = machine.OperatorSet(1<<operatorCount - 1)
 
-func (w *world) getHonest() machine.OperatorSet { return allOperators &^ w.coalition.members }
+func (w *world) getAllOperators() machine.OperatorSet { return 1<<len(w.nodes) - 1 }
+
+// getKeys returns the keys of operator self, which with 0 only verify.
+func (w *world) getKeys(self int) machinetest.Keys {
+	return machinetest.Keys{Self: self, RosterSize: w.network.OperatorCount(), Threshold: w.network.Quorum()}
+}
+
+func (w *world) getHonest() machine.OperatorSet { return w.getAllOperators() &^ w.coalition.members }
 
 func (w *world) startNodes() {
 	for _, n := range w.nodes {
@@ -214,7 +235,7 @@ func (w *world) drawBool(percent int) bool { return percent > 0 && w.random.IntN
 
 // drawOperators returns count random members of candidates, or all if there are fewer.
 func (w *world) drawOperators(candidates machine.OperatorSet, count int) (chosen machine.OperatorSet) {
-	for _, offset := range w.random.Perm(operatorCount) {
+	for _, offset := range w.random.Perm(len(w.nodes)) {
 		if candidates.Contains(offset+1) && chosen.Len() < count {
 			chosen.Add(offset + 1)
 		}
