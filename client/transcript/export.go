@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
@@ -71,6 +72,7 @@ func (f *Fetcher) ExportURL(
 ) (protocol.Manifest, error) {
 	e := f.newExport(directory, options)
 	defer e.files.Close()
+	e.httpClient = f.mirror.HTTPClient
 	err := e.saveFromURL(ctx, url)
 	return e.manifest, err
 }
@@ -99,6 +101,7 @@ type export struct {
 	// expectedHeader, if set, is the header that a verified transcript must have.
 	expectedHeader *protocol.Header
 	meter          *download.LinkMeter // Set for a download from the operators.
+	httpClient     *http.Client        // Set for a download from one URL.
 
 	manifest protocol.Manifest // Of the saved transcript.
 	report   *verify.Report    // Set if it was verified.

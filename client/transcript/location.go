@@ -23,8 +23,12 @@ import (
 	"petrel.example/petrel/verify"
 )
 
-// concurrentCopyCount is the number of pieces that are copied from a directory at once.
-const concurrentCopyCount = 4
+const (
+	// concurrentCopyCount is the number of pieces that are copied from a directory at once.
+	concurrentCopyCount = 4
+	// maxPieceAttemptCount keeps one cut connection to a mirror from discarding the pieces of large files.
+	maxPieceAttemptCount = 3
+)
 
 var (
 	// errBadManifest marks a complete manifest or header that fails a check.
@@ -33,8 +37,16 @@ var (
 	errNoTranscript = errors.New("no transcript")
 )
 
+// trimTranscriptURL accepts the URL of the manifest for that of its directory.
 func trimTranscriptURL(url string) string {
-	return strings.TrimRight(strings.TrimSuffix(url, "/"+protocol.ManifestFile), "/")
+	path, query := wire.SplitLocation(url)
+	return strings.TrimRight(strings.TrimSuffix(path, "/"+protocol.ManifestFile), "/") + query
+}
+
+// isFileMismatch reports whether err is a missing or false file of a transcript that exists.
+func isFileMismatch(err error) bool {
+	return (errors.Is(err, fetch.ErrInvalidResponse) || errors.Is(err, fs.ErrNotExist)) &&
+		!errors.Is(err, errNoTranscript) && err != published.ErrOtherHeader && !fetch.IsLocalFailure(err)
 }
 
 // saveFromLocation saves and verifies the transcript under a URL or in a directory. A download stops at any false
@@ -46,8 +58,7 @@ func (e *export) saveFromLocation(ctx context.Context, location string) (err err
 	} else {
 		err = e.saveFromDirectory(ctx, location)
 	}
-	if (errors.Is(err, fetch.ErrInvalidResponse) || errors.Is(err, fs.ErrNotExist)) &&
-		!errors.Is(err, errNoTranscript) && err != published.ErrOtherHeader && !fetch.IsLocalFailure(err) {
+	if isFileMismatch(err) {
 		return e.verifyCopy(ctx, location)
 	}
 	return err
@@ -56,13 +67,27 @@ func (e *export) saveFromLocation(ctx context.Context, location string) (err err
 // saveFromURL saves the transcript whose files are under url.
 func (e *export) saveFromURL(ctx context.Context, url string) error {
 	url = trimTranscriptURL(url)
-	manifest, _, err := e.fetcher.fetchManifest(ctx, url, "")
+	err := e.saveFromServer(ctx, url)
+	if httpClient := explainByReplicas(ctx, e.httpClient, url, err); httpClient != nil {
+		return e.saveFromReplicas(ctx, httpClient, url)
+	}
+	return err
+}
+
+func (e *export) saveFromServer(ctx context.Context, url string) error {
+	manifest, _, err := e.fetcher.fetchManifest(ctx, e.httpClient, url, "")
 	if err != nil {
 		return err
 	}
-	fetchPiece := func(ctx context.Context, p download.Piece) (*bytes.Buffer, error) {
-		return download.FetchPiece(ctx, e.fetcher.httpClient, url+"/"+p.Entry.Name, p, http.Header{},
-			download.MeteredResponse{})
+	fetchPiece := func(ctx context.Context, p download.Piece) (buffer *bytes.Buffer, err error) {
+		for range maxPieceAttemptCount {
+			buffer, err = download.FetchPiece(ctx, e.httpClient, wire.JoinLocation(url, p.Entry.Name), p, http.Header{},
+				download.MeteredResponse{})
+			if !errors.Is(err, io.ErrUnexpectedEOF) {
+				break
+			}
+		}
+		return buffer, err
 	}
 	err = e.saveTranscript(ctx, manifest,
 		transfer{sources: slices.Repeat([]download.Source{{ReadPiece: fetchPiece}}, download.ConnectionsPerMirror)})
@@ -70,9 +95,10 @@ func (e *export) saveFromURL(ctx context.Context, url string) error {
 		return err
 	}
 	// A static web server need not support ranges, or that many connections.
-	return e.saveTranscript(ctx, manifest, transfer{saveWholeFile: func(ctx context.Context, _ int, entry protocol.ManifestEntry) error {
-		return download.FetchWholeFile(ctx, e.fetcher.httpClient, url, entry, e.files, download.MeteredResponse{})
-	}})
+	saveWholeFile := func(ctx context.Context, _ int, entry protocol.ManifestEntry) error {
+		return download.FetchWholeFile(ctx, e.httpClient, url, entry, e.files, download.MeteredResponse{})
+	}
+	return e.saveTranscript(ctx, manifest, transfer{saveWholeFile: saveWholeFile})
 }
 
 // isDownloadFailure reports whether err shows that a server did not deliver the files of a manifest.
@@ -86,7 +112,7 @@ func isDownloadFailure(err error) bool {
 // saveFromDirectory saves a private copy of the transcript in directory. The verifier reads
 // each file several times, so whoever can write there could otherwise change it in between.
 func (e *export) saveFromDirectory(ctx context.Context, directory string) error {
-	manifest, _, err := e.fetcher.fetchManifest(ctx, directory, "")
+	manifest, _, err := e.fetcher.fetchManifest(ctx, nil, directory, "")
 	if err != nil {
 		return err
 	}
@@ -102,14 +128,16 @@ func (e *export) saveFromDirectory(ctx context.Context, directory string) error 
 // fetchManifest returns the manifest and the verified header of the transcript at
 // location, a URL or a directory. It appends query to both file names.
 func (f *Fetcher) fetchManifest(
-	ctx context.Context, location, query string,
+	ctx context.Context, httpClient *http.Client, location, query string,
 ) (protocol.Manifest, protocol.Header, error) {
 	var texts [2][]byte
 	var failures [2]error
 	var requests errgroup.Group
 	for i, name := range []string{protocol.ManifestFile, protocol.HeaderFile} {
 		requests.Go(func() (err error) {
-			if texts[i], err = fetch.ReadLocation(ctx, f.httpClient, location+"/"+name+query, max(protocol.MaxManifestSize, protocol.MaxHeaderFileSize)); err != nil {
+			texts[i], err = fetch.ReadLocation(ctx, httpClient, wire.JoinLocation(location, name)+query,
+				max(protocol.MaxManifestSize, protocol.MaxHeaderFileSize))
+			if err != nil {
 				failures[i] = fmt.Errorf("%s: %w", name, err)
 			}
 			return err
@@ -117,14 +145,18 @@ func (f *Fetcher) fetchManifest(
 	}
 	if requests.Wait() != nil {
 		err := cmp.Or(failures[:]...)
-		if errors.Is(failures[0], fs.ErrNotExist) && errors.Is(failures[1], fs.ErrNotExist) &&
+		if fetch.IsMissingFile(failures[0]) && fetch.IsMissingFile(failures[1]) &&
 			(wire.IsURL(location) || fetch.IsPathAbsent(ctx, location)) {
 			err = fmt.Errorf("%w: %w", errNoTranscript, err)
 		}
 		return protocol.Manifest{}, protocol.Header{}, err
 	}
-	manifest, manifestErr := protocol.ParseManifest(f.network, texts[0])
-	header, headerErr := protocol.ParseSignedHeader(texts[1])
+	return f.parseManifest(texts[0], texts[1])
+}
+
+func (f *Fetcher) parseManifest(manifestText, headerText []byte) (protocol.Manifest, protocol.Header, error) {
+	manifest, manifestErr := protocol.ParseManifest(f.network, manifestText)
+	header, headerErr := protocol.ParseSignedHeader(headerText)
 	err := errors.Join(manifestErr, headerErr)
 	if err == nil {
 		err = f.checkManifest(manifest, header)
@@ -150,9 +182,8 @@ func (f *Fetcher) checkManifest(manifest protocol.Manifest, header protocol.Sign
 // verifyCopy runs the verifier on the transcript at location, whatever its files hold. It keeps the
 // files that e has from there and that match the manifest.
 func (e *export) verifyCopy(ctx context.Context, location string) error {
-	files := download.LocationCopy{Context: ctx, HTTPClient: e.fetcher.httpClient, Location: location, Files: e.files, GetMaxSize: func(string) (int64, error) {
-		return protocol.MaxManifestSize, nil
-	}}
+	files := download.LocationCopy{Context: ctx, HTTPClient: e.httpClient, Location: location,
+		Files: e.files, GetMaxSize: func(string) (int64, error) { return protocol.MaxManifestSize, nil }}
 	e.files.DiscardUnverifiedFiles()
 	text, err := fs.ReadFile(files, protocol.ManifestFile)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {

@@ -85,8 +85,8 @@ func (e *export) fetchOffers(ctx context.Context, header protocol.Header, enough
 			}
 			cancel(fetch.ErrStalled)
 		})()
-		manifest, transcriptHeader, err := f.fetchManifest(ctx, endpoint.FormatTranscriptURL(header.Round),
-			publicationWaitQuery)
+		manifest, transcriptHeader, err := f.fetchManifest(ctx, f.httpClient,
+			endpoint.FormatTranscriptURL(header.Round), publicationWaitQuery)
 		if err == nil || fetch.GetProblemCode(err) == wire.CodePruned {
 			holder.hasExhaustedRetries.Store(false)
 		}
@@ -174,7 +174,7 @@ func (e *export) saveFromOperators(ctx context.Context, header protocol.Header) 
 	if len(damaged) == 0 || (e.options.Operator == 0 && len(damaged) < e.fetcher.network.Quorum()) {
 		return err
 	}
-	transcript, verdict := e.fetcher.verifyLocation(ctx,
+	transcript, verdict := e.fetcher.verifyLocation(ctx, e.fetcher.httpClient,
 		e.fetcher.roster.GetEndpoint(damaged[0].Operator).FormatTranscriptURL(header.Round), &header, ExportOptions{})
 	if verdict == nil {
 		transcript.Close()

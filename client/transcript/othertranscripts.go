@@ -57,7 +57,8 @@ func (f *Fetcher) addLateOffers(ctx context.Context, header protocol.Header, off
 			continue
 		}
 		requests.Go(func() {
-			manifest, transcriptHeader, err := f.fetchManifest(ctx, endpoint.FormatTranscriptURL(header.Round), "")
+			manifest, transcriptHeader, err := f.fetchManifest(ctx, f.httpClient,
+				endpoint.FormatTranscriptURL(header.Round), "")
 			if err == nil && transcriptHeader == header {
 				lateOffers[index] = offer{Endpoint: endpoint, Value: manifest}
 			} else if ctx.Err() != nil {

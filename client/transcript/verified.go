@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"net/http"
 
 	"petrel.example/petrel/client/internal/published"
 	"petrel.example/petrel/client/wire"
@@ -68,7 +69,8 @@ func (f *Fetcher) fetchValidTranscript(
 		location, err := f.mirror.FindOwnPart(ctx)
 		if !errors.Is(err, fetch.ErrUnreachable) { // The top directory can hold another network's round of that number.
 			location = wire.FormatRoundLocation(location, header.Round)
-			fromMirror, err = f.verifyLocation(ctx, location, &header, ExportOptions{scan: scan})
+			fromMirror, err = f.verifyLocation(ctx, f.mirror.HTTPClient, location, &header,
+				ExportOptions{scan: scan})
 		}
 		if err != nil && !fetch.IsLocalFailure(err) && ctx.Err() == nil {
 			f.roster.ReportRetry(fmt.Errorf("the mirror has no valid transcript of round %d, so the operators are asked: %w", header.Round, err))
@@ -108,14 +110,15 @@ func (f *Fetcher) VerifyRound(ctx context.Context, header protocol.Header, optio
 
 // VerifyLocation is like VerifyRound for the transcript under a URL or in a directory.
 func (f *Fetcher) VerifyLocation(ctx context.Context, location string, options ExportOptions) (*Transcript, error) {
-	return f.verifyLocation(ctx, location, nil, options)
+	return f.verifyLocation(ctx, f.mirror.HTTPClient, location, nil, options)
 }
 
 func (f *Fetcher) verifyLocation(
-	ctx context.Context, location string, expectedHeader *protocol.Header, options ExportOptions,
+	ctx context.Context, httpClient *http.Client, location string, expectedHeader *protocol.Header,
+	options ExportOptions,
 ) (*Transcript, error) {
 	return f.verifyDownload(options, func(e *export) error {
-		e.expectedHeader = expectedHeader
+		e.httpClient, e.expectedHeader = httpClient, expectedHeader
 		return e.saveFromLocation(ctx, location)
 	})
 }

@@ -108,8 +108,8 @@ func (offlineTransport) RoundTrip(*http.Request) (*http.Response, error) {
 
 // checkLocation accepts the empty string, a URL or a directory.
 func checkLocation(location string) error {
-	if location == "" || wire.IsURL(location) {
-		return nil
+	if err := wire.CheckLocation(location); err != nil || location == "" || wire.IsURL(location) {
+		return markUsageError(err)
 	}
 	info, err := os.Stat(location)
 	if err == nil && !info.IsDir() {

@@ -140,7 +140,7 @@ func TestMirrorAndMonitorStateOfRelease030OpenWhole(t *testing.T) {
 	s := &userSession{t: t, networkPath: options.Mirror + "/network.json"}
 	network := cryptotest.Must(protocol.LoadNetwork(s.networkPath))
 	for first := range uint64(2) {
-		mirror := audit.Mirror{Network: network, ClientOptions: options, Directory: options.Mirror, FirstRound: first, Metrics: new(audit.MirrorMetrics), HandleGap: func(err error) { t.Error(err) }}
+		mirror := audit.Mirror{Network: network, ClientOptions: options, Directory: options.Mirror, FirstRound: first, Metrics: new(audit.MirrorMetrics), HandleWarning: func(err error) { t.Error(err) }}
 		if err := mirror.CopyRounds(t.Context()); err != nil {
 			t.Fatal(err)
 		}

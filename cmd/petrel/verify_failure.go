@@ -9,6 +9,7 @@ import (
 	"github.com/spf13/pflag"
 
 	"petrel.example/petrel/client"
+	"petrel.example/petrel/client/transcript"
 	"petrel.example/petrel/internal/platform/secret"
 	"petrel.example/petrel/internal/tool/audit"
 	"petrel.example/petrel/protocol"
@@ -26,13 +27,13 @@ type failureLine struct {
 
 // classesByError names the failures that package verify does not report.
 var classesByError = map[error]verify.Class{
-	audit.ErrWrongRound:       "wrong_round",
-	audit.ErrBadHeaderFile:    verify.ClassHeader,
-	audit.ErrStaleMirror:      "stale_mirror",
-	audit.ErrPruned:           "pruned",
-	errInvalidReceipt:         "invalid_receipt",
-	audit.ErrReceiptBroken:    "receipt_broken",
-	audit.ErrReceiptUndecided: "receipt_undecided",
+	audit.ErrWrongRound:         "wrong_round",
+	transcript.ErrBadHeaderFile: verify.ClassHeader,
+	audit.ErrStaleMirror:        "stale_mirror",
+	audit.ErrPruned:             "pruned",
+	errInvalidReceipt:           "invalid_receipt",
+	audit.ErrReceiptBroken:      "receipt_broken",
+	audit.ErrReceiptUndecided:   "receipt_undecided",
 }
 
 // printFlagFailure gives "verify --json" its last line after an error in the flags, which can precede --json.

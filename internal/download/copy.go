@@ -39,7 +39,7 @@ func (l LocationCopy) Open(name string) (fs.File, error) {
 		return nil, err
 	}
 	destination := &prefixWriter{l.Files, file, maxSize + 1}
-	if path := l.Location + "/" + name; wire.IsURL(path) {
+	if path := wire.JoinLocation(l.Location, name); wire.IsURL(path) {
 		err = fetch.Send(l.Context, l.HTTPClient, fetch.Request{URL: path, MaxSize: math.MaxInt64}, destination)
 	} else {
 		err = fetch.CopyFileRange(l.Context, destination, path, 0, maxSize+1)

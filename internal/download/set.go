@@ -15,6 +15,7 @@ import (
 	"slices"
 	"sync"
 
+	"petrel.example/petrel/client/wire"
 	"petrel.example/petrel/internal/crypto/contenthash"
 	"petrel.example/petrel/internal/fetch"
 	"petrel.example/petrel/protocol"
@@ -199,8 +200,8 @@ func FetchWholeFile(
 	response MeteredResponse,
 ) error {
 	return files.saveFile(entry, func(destination io.Writer) error {
-		return sendMeteredRequest(ctx, httpClient, fetch.Request{URL: url + "/" + entry.Name, MaxSize: entry.Size},
-			destination, response)
+		request := fetch.Request{URL: wire.JoinLocation(url, entry.Name), MaxSize: entry.Size}
+		return sendMeteredRequest(ctx, httpClient, request, destination, response)
 	})
 }
 

@@ -3,6 +3,7 @@ package fetch
 import (
 	"errors"
 	"fmt"
+	"io/fs"
 
 	"petrel.example/petrel/client/wire"
 )
@@ -17,6 +18,14 @@ var (
 	// ErrDamagedFile marks a file that does not have its expected hash. It comes with ErrInvalidResponse.
 	ErrDamagedFile = errors.New("the content does not match its hash in the manifest")
 )
+
+// errForbidden is also how an object store answers for a missing object, unless the reader may list the bucket.
+var errForbidden = errors.New("access is denied, or the file does not exist")
+
+// IsMissingFile reports whether err can be the answer for a file that does not exist.
+func IsMissingFile(err error) bool {
+	return errors.Is(err, fs.ErrNotExist) || errors.Is(err, errForbidden)
+}
 
 // NewInvalidResponseError returns an error that wraps ErrInvalidResponse.
 func NewInvalidResponseError(format string, arguments ...any) error {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"net/http"
 
 	"petrel.example/petrel/client/wire"
@@ -19,32 +20,52 @@ func ReadLocation(ctx context.Context, httpClient *http.Client, location string,
 	return content.Bytes(), err
 }
 
-var errOtherSize = errors.New("the size differs from that in the manifest")
+var errOtherSize = NewInvalidResponseError("the size differs from that in the manifest")
 
-// CheckFileSize returns nil if the file at location, a URL or a path, has expectedSize. It reads at most two bytes.
-func CheckFileSize(ctx context.Context, httpClient *http.Client, location string, expectedSize int64) error {
-	if !wire.IsURL(location) {
-		var tail bytes.Buffer
-		offset := max(expectedSize-1, 0)
-		if err := CopyFileRange(ctx, &tail, location, offset, 2); err != nil ||
-			offset+int64(tail.Len()) == expectedSize {
-			return err
-		}
+// rangeIgnoredError is the whole file in answer to a range request.
+type rangeIgnoredError struct {
+	fileSize int64 // -1 if the headers do not tell it.
+}
+
+func newRangeIgnoredError(response *http.Response) error {
+	if response.Header.Get("Content-Encoding") != "" {
+		return &rangeIgnoredError{-1}
+	}
+	return &rangeIgnoredError{response.ContentLength}
+}
+
+func (*rangeIgnoredError) Error() string { return "invalid response: HTTP 200 for a range request" }
+
+func (*rangeIgnoredError) Unwrap() error { return ErrInvalidResponse }
+
+// CheckFileSize returns nil if the file at location, a URL or a path, has expectedSize. It asks for the last byte
+// and the one after it, because a response to HEAD need not have a length, and a signed URL allows only GET.
+func CheckFileSize(ctx context.Context, httpClient *http.Client, location string, expectedSize int64) (err error) {
+	var size byteCounter
+	offset := max(expectedSize-1, 0)
+	if wire.IsURL(location) {
+		header := http.Header{"Range": {fmt.Sprintf("bytes=%d-%d", offset, offset+1)}}
+		err = Send(ctx, httpClient, Request{URL: location, Header: header, MaxSize: 2}, &size)
+	} else {
+		err = CopyFileRange(ctx, &size, location, offset, 2)
+	}
+	hasExpectedSize := err == nil && offset+int64(size) == expectedSize
+	if whole, isWhole := errors.AsType[*rangeIgnoredError](err); isWhole && whole.fileSize >= 0 {
+		hasExpectedSize, err = whole.fileSize == expectedSize, nil
+	} else if !hasExpectedSize && wire.IsURL(location) && !errors.Is(err, ErrUnreachable) && !IsMissingFile(err) {
+		size = 0 // The file can be empty or compressed, or the server supports neither ranges nor lengths.
+		err = Send(ctx, httpClient, Request{URL: location, MaxSize: expectedSize}, &size)
+		hasExpectedSize = int64(size) == expectedSize
+	}
+	if err == nil && !hasExpectedSize {
 		return errOtherSize
 	}
-	request, err := http.NewRequestWithContext(ctx, http.MethodHead, location, nil)
-	if err != nil {
-		return NewUnreachableError(err)
-	}
-	response, err := httpClient.Do(request.WithContext(context.WithValue(ctx, requestURLKey{}, request.URL)))
-	if err != nil {
-		return classifyTransportError(err)
-	}
-	defer response.Body.Close()
-	if response.StatusCode != http.StatusOK {
-		return parseErrorResponse(response)
-	} else if max(response.ContentLength, 0) != expectedSize { // A server may omit the length of an empty file.
-		return errOtherSize
-	}
-	return nil
+	return err
+}
+
+type byteCounter int64
+
+func (c *byteCounter) Write(data []byte) (int, error) {
+	*c += byteCounter(len(data))
+	return len(data), nil
 }

@@ -35,7 +35,9 @@ const (
 )
 
 var (
-	ErrStalled = errors.New("the response stalled")
+	// ErrOversize comes with ErrInvalidResponse for a body above Request.MaxSize.
+	ErrOversize = errors.New("the body exceeds")
+	ErrStalled  = errors.New("the response stalled")
 	// errOtherFile answers If-Match. It is no fault, because transcripts can differ between operators.
 	errOtherFile = errors.New("the server holds another file of that name")
 )
@@ -77,6 +79,9 @@ type Request struct {
 // Send copies the body of a successful response to destination. Apart from destination's errors,
 // it returns a *wire.Problem, a *LocalError, ErrUnreachable, ErrInvalidResponse or errOtherFile.
 func Send(ctx context.Context, httpClient *http.Client, request Request, destination io.Writer) error {
+	if mirror, isMirror := httpClient.Transport.(*mirrorTransport); isMirror {
+		return mirror.retryRefusals(ctx, func() error { return sendRequestOnce(ctx, httpClient, request, destination) })
+	}
 	err := sendRequestOnce(ctx, httpClient, request, destination)
 	// A proxy can count the short wait of a download toward its limit on long polls.
 	if plainURL, _, hasWait := strings.Cut(request.URL, "?wait="); hasWait && request.Wait == 0 &&
@@ -125,6 +130,8 @@ func sendRequestOnce(ctx context.Context, httpClient *http.Client, request Reque
 	}
 	if response.StatusCode == http.StatusPreconditionFailed && request.Header.Get("If-Match") != "" {
 		return errOtherFile
+	} else if response.StatusCode == http.StatusOK && expectedStatus != http.StatusOK {
+		return newRangeIgnoredError(response)
 	} else if response.StatusCode != expectedStatus {
 		return parseErrorResponse(response)
 	}
@@ -153,7 +160,9 @@ func NewUnreachableError(err error) error {
 
 // classifyTransportError separates the failures of this machine and its proxy from those of an operator.
 func classifyTransportError(err error) error {
-	if errors.Is(err, proxy.ErrInvalidSetting) {
+	if errors.Is(err, ErrInvalidResponse) { // A refused redirect.
+		return errors.Unwrap(err)
+	} else if errors.Is(err, proxy.ErrInvalidSetting) {
 		return &LocalError{errors.Unwrap(err)} // The outer error holds the URL.
 	}
 	operation, isOperation := errors.AsType[*net.OpError](err)
@@ -184,11 +193,13 @@ func parseErrorResponse(response *http.Response) error {
 	}
 	switch status := response.StatusCode; {
 	case status >= 500 || status == http.StatusTooManyRequests || status == http.StatusRequestTimeout:
-		return fmt.Errorf("%w: HTTP %d", ErrUnreachable, status)
+		return &refusalError{status, parseRetryAfter(response.Header)}
 	case status >= 300 && status < 400:
 		return NewInvalidResponseError("HTTP %d: redirects are not followed", status)
 	case status == http.StatusNotFound:
 		return NewInvalidResponseError("HTTP %d: %w", status, fs.ErrNotExist)
+	case status == http.StatusForbidden:
+		return NewInvalidResponseError("HTTP %d: %w", status, errForbidden)
 	default:
 		return NewInvalidResponseError("HTTP %d", status)
 	}
@@ -205,7 +216,7 @@ type responseReader struct {
 func (r *responseReader) Read(buffer []byte) (int, error) {
 	size, err := r.source.Read(buffer)
 	if r.size += int64(size); r.size > r.maxSize {
-		return 0, NewInvalidResponseError("the body exceeds %d bytes", r.maxSize)
+		return 0, NewInvalidResponseError("%w %d bytes", ErrOversize, r.maxSize)
 	}
 	extendWatchdog(r.watchdog, r.start, r.size)
 	if err != nil && err != io.EOF {

@@ -3,6 +3,7 @@ package handover
 import (
 	"context"
 	"errors"
+	"net/http"
 	"slices"
 	"sync"
 	"time"
@@ -100,17 +101,16 @@ func (t *Tracker) askForConfigurations(
 	defer requests.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	adoptProof := func(location string) {
-		t.AdoptAmendmentsAt(ctx, location)
+	cancelIfSufficient := func(uint64, error) {
 		if isSufficient() {
 			cancel()
 		}
 	}
 	for _, url := range t.listHandoverURLs() {
-		requests.Go(func() { adoptProof(url) })
+		requests.Go(func() { cancelIfSufficient(t.adoptAmendmentsAt(ctx, t.HTTPClient, url)) })
 	}
 	if t.options.Mirror != "" {
-		requests.Go(func() { adoptProof(t.Mirror.Locate(ctx) + "/" + wire.MirrorAmendmentsFile) })
+		requests.Go(func() { cancelIfSufficient(t.AdoptMirroredAmendments(ctx)) })
 	}
 	delay, endDelay := context.WithTimeout(ctx, formerURLDelay)
 	defer endDelay()
@@ -118,7 +118,7 @@ func (t *Tracker) askForConfigurations(
 	for _, url := range t.View.ListFormerURLs() {
 		requests.Go(func() {
 			<-delay.Done()
-			if _, err := t.AdoptAmendmentsAt(ctx, url+"/v1/amendments"); err == nil &&
+			if _, err := t.adoptAmendmentsAt(ctx, t.HTTPClient, url+"/v1/amendments"); err == nil &&
 				!slices.Equal(currentURLs, t.View.ListBaseURLs()) {
 				cancel() // The caller starts again at the new addresses.
 			}
@@ -149,9 +149,14 @@ func (t *Tracker) listHandoverURLs() (urls []string) {
 	return urls
 }
 
-// AdoptAmendmentsAt verifies and adopts the wire.Amendments at location, and returns the round of its header.
-func (t *Tracker) AdoptAmendmentsAt(ctx context.Context, location string) (round uint64, err error) {
-	text, err := fetch.ReadLocation(ctx, t.HTTPClient, location, fetch.MaxAmendmentsSize)
+// AdoptMirroredAmendments verifies and adopts the amendments in Options.Mirror, and returns the round of their header.
+func (t *Tracker) AdoptMirroredAmendments(ctx context.Context) (round uint64, err error) {
+	location := wire.JoinLocation(t.Mirror.Locate(ctx), wire.MirrorAmendmentsFile)
+	return t.adoptAmendmentsAt(ctx, t.Mirror.HTTPClient, location)
+}
+
+func (t *Tracker) adoptAmendmentsAt(ctx context.Context, httpClient *http.Client, location string) (uint64, error) {
+	text, err := fetch.ReadLocation(ctx, httpClient, location, fetch.MaxAmendmentsSize)
 	if err != nil {
 		return 0, err
 	}
@@ -169,7 +174,7 @@ func (t *Tracker) fetchLatestConfiguration(
 	round, err = endpoint.FetchConfiguration(ctx, nil)
 	if errors.Is(err, fetch.ErrInvalidResponse) ||
 		(err == nil && round == 0 && t.View.GetOpenRound() > protocol.AmendmentDelay) {
-		if round, err := t.AdoptAmendmentsAt(ctx, wire.FormatPredecessorURL(endpoint.FormatURL(""), t.network.ID)); err == nil && t.View.HasSuccessor() {
+		if round, err := t.adoptAmendmentsAt(ctx, t.HTTPClient, wire.FormatPredecessorURL(endpoint.FormatURL(""), t.network.ID)); err == nil && t.View.HasSuccessor() {
 			return round, nil
 		}
 	}

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
-	"strings"
 	"sync/atomic"
 
 	"petrel.example/petrel/client/wire"
@@ -16,10 +15,11 @@ import (
 // Mirror finds the part of a mirror that holds one network of a chain.
 type Mirror struct {
 	Root string // A URL or a directory, or "" without a mirror.
+	// HTTPClient is for any location that the user has named, and not for operators.
+	HTTPClient *http.Client
 
-	network    *protocol.Network
-	httpClient *http.Client
-	location   atomic.Pointer[string]
+	network  *protocol.Network
+	location atomic.Pointer[string]
 }
 
 // maxMirrorDepth limits the successor directories that Resolve enters.
@@ -27,7 +27,7 @@ const maxMirrorDepth = 64
 
 // Resolve returns the part of the mirror at root that holds the client's network.
 func (m *Mirror) Resolve(ctx context.Context, root string) (location string, err error) {
-	root = strings.TrimRight(root, "/")
+	root = wire.JoinLocation(root)
 	if m.network.Predecessor.IsZero() {
 		return root, nil
 	}
@@ -41,12 +41,14 @@ func (m *Mirror) Resolve(ctx context.Context, root string) (location string, err
 func (m *Mirror) FindPart(
 	ctx context.Context, root string, networkID protocol.Hash,
 ) (location string, network *protocol.Network, err error) {
-	location = strings.TrimRight(root, "/")
+	location = wire.JoinLocation(root)
 	for range maxMirrorDepth {
-		if network, err = apiclient.FetchNetwork(ctx, m.httpClient, location+"/"+wire.MirrorNetworkFile, networkID); !errors.Is(err, protocol.ErrWrongNetwork) {
+		file := wire.JoinLocation(location, wire.MirrorNetworkFile)
+		network, err = apiclient.FetchNetwork(ctx, m.HTTPClient, file, networkID)
+		if !errors.Is(err, protocol.ErrWrongNetwork) {
 			break
 		}
-		location += "/" + wire.MirrorSuccessorDirectory
+		location = wire.JoinLocation(location, wire.MirrorSuccessorDirectory)
 	}
 	return location, network, err
 }

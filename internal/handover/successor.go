@@ -188,8 +188,8 @@ func (t *Tracker) fetchSuccessor(ctx context.Context, successorID protocol.Hash)
 		network, err = askOperators(ctx)
 	} else {
 		network, err, _ = failover.FetchWithFallback(ctx, failover.FirstAnswerGracePeriod, askOperators, func(ctx context.Context) (_ *protocol.Network, err error) {
-			mirrored, err = apiclient.FetchNetwork(ctx, t.HTTPClient,
-				t.Mirror.Locate(ctx)+"/"+wire.MirrorSuccessorDirectory+"/"+wire.MirrorNetworkFile, successorID)
+			file := wire.JoinLocation(t.Mirror.Locate(ctx), wire.MirrorSuccessorDirectory, wire.MirrorNetworkFile)
+			mirrored, err = apiclient.FetchNetwork(ctx, t.Mirror.HTTPClient, file, successorID)
 			return mirrored, err
 		})
 	}

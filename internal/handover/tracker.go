@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 
 	"petrel.example/petrel/internal/failover"
+	"petrel.example/petrel/internal/fetch"
 	"petrel.example/petrel/internal/netview"
 	"petrel.example/petrel/protocol"
 )
@@ -45,11 +46,12 @@ type Tracker struct {
 func New(network *protocol.Network, options Options) *Tracker {
 	view := netview.New(network)
 	roster := failover.NewRoster(view, options.HTTPClient, options.Options)
+	mirrorClient := fetch.NewMirrorClient(options.HTTPClient.Transport, options.RetryTimeout)
 	return &Tracker{
 		View:       view,
 		Roster:     roster,
 		Clock:      &Clock{network, view, roster},
-		Mirror:     &Mirror{Root: options.Mirror, network: network, httpClient: options.HTTPClient},
+		Mirror:     &Mirror{Root: options.Mirror, network: network, HTTPClient: mirrorClient},
 		HTTPClient: options.HTTPClient,
 		network:    network,
 		options:    options,

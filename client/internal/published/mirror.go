@@ -60,14 +60,14 @@ func (r *Reader) ShouldAskMirror(ctx context.Context, err error) bool {
 	if hasFailed && r.mirror.Root != "" && !r.view.HasEnded() && !r.roster.IsRefusedByQuorum(err, wire.CodeNotFound) {
 		ctx, cancel := context.WithTimeout(ctx, fetch.StallTimeout)
 		defer cancel()
-		r.tracker.AdoptAmendmentsAt(ctx, r.mirror.Locate(ctx)+"/"+wire.MirrorAmendmentsFile)
+		r.tracker.AdoptMirroredAmendments(ctx)
 	}
 	return hasFailed && r.canMirrorReplaceOperators()
 }
 
 // readHeader returns the round of the verified header at location. Its unsigned fields other than Cutoff are zero.
 func (r *Reader) readHeader(ctx context.Context, location string) (*wire.Round, error) {
-	text, err := fetch.ReadLocation(ctx, r.tracker.HTTPClient, location, protocol.MaxHeaderFileSize)
+	text, err := fetch.ReadLocation(ctx, r.mirror.HTTPClient, location, protocol.MaxHeaderFileSize)
 	var header protocol.SignedHeader
 	if err == nil {
 		header, err = protocol.ParseSignedHeader(text)
@@ -81,8 +81,12 @@ func (r *Reader) readHeader(ctx context.Context, location string) (*wire.Round, 
 	return &wire.Round{SignedHeader: header, Cutoff: r.network.Cutoff(header.Round)}, nil
 }
 
+func (r *Reader) locateMirroredFile(ctx context.Context, round uint64, name string) string {
+	return wire.JoinLocation(wire.FormatRoundLocation(r.mirror.Locate(ctx), round), name)
+}
+
 func (r *Reader) readMirroredRound(ctx context.Context, number uint64) (*wire.Round, error) {
-	round, err := r.readHeader(ctx, wire.FormatRoundLocation(r.mirror.Locate(ctx), number)+"/"+protocol.HeaderFile)
+	round, err := r.readHeader(ctx, r.locateMirroredFile(ctx, number, protocol.HeaderFile))
 	if err == nil && round.Round != number {
 		return nil, ErrOtherHeader
 	}
@@ -93,8 +97,8 @@ func (r *Reader) readMirroredRound(ctx context.Context, number uint64) (*wire.Ro
 func (r *Reader) readMirroredRecords(
 	ctx context.Context, header protocol.Header, name string, recordSize int, expectedRoot protocol.Hash,
 ) ([]byte, error) {
-	records, err := fetch.ReadLocation(ctx, r.tracker.HTTPClient, wire.FormatRoundLocation(r.mirror.Locate(ctx),
-		header.Round)+"/"+name, int64(recordSize)*int64(header.InputCount))
+	records, err := fetch.ReadLocation(ctx, r.mirror.HTTPClient, r.locateMirroredFile(ctx, header.Round, name),
+		int64(recordSize)*int64(header.InputCount))
 	if err != nil {
 		return nil, err
 	}

@@ -16,6 +16,8 @@ import (
 
 	"github.com/pelletier/go-toml/v2"
 
+	"petrel.example/petrel/client/wire"
+
 	"petrel.example/petrel/protocol"
 )
 
@@ -124,6 +126,9 @@ func (c Config) validate() error {
 	}
 	if c.ShouldPruneLastCopy && c.Mirror != "" {
 		return errors.New("mirror and prune_last_copy exclude each other; set only one")
+	}
+	if err := wire.CheckLocation(strings.TrimSpace(c.Mirror)); err != nil {
+		return fmt.Errorf("mirror: %w", err)
 	}
 	_, peersErr := ParsePeerOverrides(c.Peers)
 	return errors.Join(validateLogFormat(c.LogFormat), peersErr, validateListeners(

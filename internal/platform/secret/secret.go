@@ -21,11 +21,14 @@ var (
 	bareKeyPattern = regexp.MustCompile(`^(?:[\w-]+=)*?["'\s]*(?:(?:0[xX])?([[:xdigit:]]{60,192})|([0-9A-Za-z+/]{42,128}={1,2}|MC4CAQAw[0-9A-Za-z+/]{56}))["'\s]*$`)
 	// userInfoPattern also matches a password with characters that a URL must escape.
 	userInfoPattern = regexp.MustCompile(`(?i)\b(https?://)\S+@`)
+	// queryPattern leaves the colon or the quote that follows a URL in a message.
+	queryPattern = regexp.MustCompile(`(?i)\b(https?://[^\s?]*\?)\S*[^\s:"]`)
 )
 
-// RedactURLs returns message without the user name and password of any HTTP URL.
+// RedactURLs returns message without the user name, password and query of any HTTP URL.
 func RedactURLs(message string) string {
-	return userInfoPattern.ReplaceAllString(message, "${1}"+Placeholder+"@")
+	message = userInfoPattern.ReplaceAllString(message, "${1}"+Placeholder+"@")
+	return queryPattern.ReplaceAllString(message, "${1}"+Placeholder)
 }
 
 // ContainsKey reports whether text contains a private key that names its own format.

@@ -8,14 +8,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io/fs"
-	"strings"
 	"time"
 
 	"petrel.example/petrel/client"
 	"petrel.example/petrel/client/wire"
-	"petrel.example/petrel/internal/netview"
-	"petrel.example/petrel/internal/roundrecord"
+	"petrel.example/petrel/internal/fetch"
 	"petrel.example/petrel/protocol"
 	"petrel.example/petrel/verify"
 )
@@ -59,7 +56,9 @@ type Auditor struct {
 
 // VerifyTranscript verifies the transcript in a directory or under a URL, without any operator.
 func (a *Auditor) VerifyTranscript(ctx context.Context, location string) error {
-	return a.verifyLocation(ctx, a.Client, location, 0)
+	return RunPipeline(ctx, func(_ context.Context, pipeline *Pipeline) error {
+		return pipeline.AddJob(a.newRound(a.Client, 0, location).newJob())
+	})
 }
 
 // VerifyToLatest verifies the operators' rounds from first on. It then fails if too few
@@ -75,25 +74,29 @@ func (a *Auditor) VerifyToLatest(ctx context.Context, first uint64) error {
 }
 
 // VerifyRange verifies the rounds first to last and their header chain.
-func (a *Auditor) VerifyRange(ctx context.Context, first, last uint64) (err error) {
-	if a.Mirror == "" {
-		err = a.Client.RefreshConfiguration(ctx) // Operators that have moved are compared too.
-	}
-	for number := first; number <= last && err == nil; number++ {
-		if a.Mirror != "" {
-			err = a.verifyLocation(ctx, a.Client, wire.FormatRoundLocation(a.Mirror, number), number)
-		} else {
-			err = a.verifyPublishedRound(ctx, a.Client, number)
+func (a *Auditor) VerifyRange(ctx context.Context, first, last uint64) error {
+	if a.Mirror == "" { // Operators that have moved are compared too.
+		if err := a.Client.RefreshConfiguration(ctx); err != nil {
+			return err
 		}
 	}
-	return err
+	return RunPipeline(ctx, func(_ context.Context, pipeline *Pipeline) (err error) {
+		for number := first; number <= last && err == nil; number++ {
+			location := ""
+			if a.Mirror != "" {
+				location = wire.FormatRoundLocation(a.Mirror, number)
+			}
+			err = pipeline.AddJob(a.newRound(a.Client, number, location).newJob())
+		}
+		return err
+	})
 }
 
 // VerifyMirror verifies the mirror's rounds from first on, and then those of each successor
 // network. It fails with ErrStaleMirror if the mirror ends too early.
 func (a *Auditor) VerifyMirror(ctx context.Context, first uint64) error {
 	readTime := time.Now()
-	latest, err := fetchLatestHeader(ctx, a.Client.Network(), a.Mirror)
+	latest, err := a.Client.Transcripts().ReadHeader(ctx, wire.JoinLocation(a.Mirror, wire.MirrorLatestHeaderFile))
 	last := latest.Round
 	if err != nil {
 		return err
@@ -110,8 +113,10 @@ func (a *Auditor) VerifyMirror(ctx context.Context, first uint64) error {
 	} else if settings.Successor.IsZero() {
 		return nil
 	}
-	next := Auditor{Export: a.Export, Mirror: strings.TrimRight(a.Mirror, "/") + "/" + wire.MirrorSuccessorDirectory, HandleRound: a.HandleRound}
-	network, err := client.FetchNetwork(ctx, next.Mirror+"/"+wire.MirrorNetworkFile, settings.Successor)
+	next := Auditor{Export: a.Export, HandleRound: a.HandleRound,
+		Mirror: wire.JoinLocation(a.Mirror, wire.MirrorSuccessorDirectory)}
+	networkFile := wire.JoinLocation(next.Mirror, wire.MirrorNetworkFile)
+	network, err := a.Client.Transcripts().ReadNetwork(ctx, networkFile, settings.Successor)
 	if errors.Is(err, client.ErrUnreachable) {
 		return fmt.Errorf("%s: %w", next.Mirror, err)
 	} else if err != nil {
@@ -119,7 +124,8 @@ func (a *Auditor) VerifyMirror(ctx context.Context, first uint64) error {
 	}
 	next.Client = client.New(network, client.Options{})
 	defer next.Client.Close()
-	if _, err := fetchLatestHeader(ctx, network, next.Mirror); errors.Is(err, fs.ErrNotExist) {
+	_, err = next.Client.Transcripts().ReadHeader(ctx, wire.JoinLocation(next.Mirror, wire.MirrorLatestHeaderFile))
+	if fetch.IsMissingFile(err) {
 		return checkFreshness(network, 0, time.Now())
 	}
 	return next.VerifyMirror(ctx, 1)
@@ -149,89 +155,11 @@ func (a *Auditor) FollowRounds(ctx context.Context, first uint64) error {
 			return err
 		}
 	}
-	return a.Client.FollowRounds(ctx, first, func(source *client.Client, round *wire.Round) error {
-		return source.RetryDuringOutage(ctx, func() error { return a.verifyPublishedRound(ctx, source, round.Round) })
+	return RunPipeline(ctx, func(ctx context.Context, pipeline *Pipeline) error {
+		return a.Client.FollowRounds(ctx, first, func(source *client.Client, published *wire.Round) error {
+			round := a.newRound(source, published.Round, "")
+			round.retry = source.RetryDuringOutage
+			return pipeline.AddJob(round.newJob())
+		})
 	})
-}
-
-func (a *Auditor) verifyPublishedRound(ctx context.Context, source *client.Client, number uint64) error {
-	round, operators, err := source.CompareRound(ctx, number)
-	if err != nil {
-		return err
-	}
-	if err := a.addHeader(round.SignedHeader); err != nil {
-		return err
-	}
-	// An auditor reports the first invalid transcript, where a payout worker takes another.
-	ctx, cancel := context.WithCancelCause(ctx)
-	defer cancel(nil)
-	options, start := a.Export, time.Now()
-	options.OnRejection = cancel
-	transcript, err := source.Transcripts().VerifyRound(ctx, round.Header, options)
-	if source.IsPruned(err) {
-		err = fmt.Errorf("round %d: %w: %w", number, ErrPruned, err)
-	}
-	if err != nil {
-		return cmp.Or(context.Cause(ctx), err)
-	}
-	defer transcript.Close()
-	return a.reportRound(source, transcript, start, RoundResult{Round: number, Report: transcript.Report, ComparedOperators: operators})
-}
-
-// verifyLocation expects source's transcript of round number, or of any round if that is 0.
-func (a *Auditor) verifyLocation(ctx context.Context, source *client.Client, location string, number uint64) error {
-	start := time.Now()
-	transcript, err := source.Transcripts().VerifyLocation(ctx, location, a.Export)
-	if err != nil {
-		return fmt.Errorf("%s: %w", location, checkMarkerRound(err, number))
-	}
-	defer transcript.Close()
-	return a.reportRound(source, transcript, start, RoundResult{Round: number, Report: transcript.Report})
-}
-
-// checkMarkerRound returns err, unless that is an unknown marker in a transcript of a later
-// round than expectedRound. Such a transcript does not show that expectedRound needs an upgrade.
-func checkMarkerRound(err error, expectedRound uint64) error {
-	if failure, isFailure := errors.AsType[*verify.Failure](err); isFailure && failure.Class == verify.ClassUnknownMarker && expectedRound != 0 && failure.Round > expectedRound {
-		return newWrongRoundError(failure.Round, expectedRound)
-	}
-	return err
-}
-
-func newWrongRoundError(round, expectedRound uint64) error {
-	return fmt.Errorf("%w: the transcript is of round %d, expected round %d", ErrWrongRound, round, expectedRound)
-}
-
-// reportRound completes result, whose Round is the expected round or 0, and reports it.
-// files holds the transcript, whose download or verification began at start.
-func (a *Auditor) reportRound(source *client.Client, files fs.FS, start time.Time, result RoundResult) error {
-	header := result.Header
-	a.lastReport = result.Report
-	if result.Round != 0 && result.Round != header.Round {
-		return newWrongRoundError(header.Round, result.Round)
-	}
-	if err := a.addHeader(header); err != nil {
-		return err
-	}
-	result.IsValid = true
-	result.Round, result.InputCount, result.VerifySeconds = header.Round, header.InputCount, time.Since(start).Seconds()
-	if err := a.HandleRound(result); err != nil || a.Receipts == nil || source != a.Client {
-		return err
-	}
-	encodedIDs, err := fs.ReadFile(files, protocol.InputsFile)
-	if err != nil {
-		return err
-	}
-	inputIDs, err := roundrecord.DecodeIDs(encodedIDs)
-	if err != nil {
-		return err
-	}
-	return a.Receipts.AddRound(header.Round, inputIDs)
-}
-
-// addHeader returns a *client.ForkError if header, which is verified, conflicts with the one before it.
-func (a *Auditor) addHeader(header protocol.SignedHeader) error {
-	previous := a.lastHeader
-	a.lastHeader = header
-	return netview.CheckHeaderPair(previous, header)
 }

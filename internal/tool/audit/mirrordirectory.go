@@ -2,23 +2,23 @@ package audit
 
 import (
 	"cmp"
-	"encoding/json"
+	"context"
 	"errors"
 	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
 	"strconv"
-	"time"
 
 	"github.com/gofrs/flock"
 
 	"petrel.example/petrel/client"
 	"petrel.example/petrel/client/wire"
 	"petrel.example/petrel/internal/crypto/contenthash"
-	"petrel.example/petrel/internal/netview"
+	"petrel.example/petrel/internal/fetch"
 	"petrel.example/petrel/internal/platform/durable"
 	"petrel.example/petrel/protocol"
+	"petrel.example/petrel/verify"
 )
 
 // The private entries of a mirror's directory.
@@ -26,61 +26,42 @@ const (
 	stagingDirectory       = ".staging"
 	repairStagingDirectory = ".staging-repair"
 	lockFile               = ".lock"
-	rejectionTimeFile      = ".last-rejection"
 )
 
 // publicDirectoryMode lets a web server that runs as another user reach the files.
 const publicDirectoryMode = 0o755
 
-// ErrMirrorLocked means that another process is writing the mirror.
-var ErrMirrorLocked = errors.New("another process is writing this mirror")
-
-// mirrorDirectory is the locked part of a mirror that holds one network.
-type mirrorDirectory struct {
-	path    string
-	network *protocol.Network
-	lock    *flock.Flock
-	// initialLatestRound is the latest round at the time of locking, or 0.
-	initialLatestRound uint64
+// directoryStorage is a mirrorStorage in a file system. It adds a round with one rename.
+type directoryStorage struct {
+	root  string
+	locks []*flock.Flock
 }
 
-func newOtherNetworkError(path string, mirrored *protocol.Network) error {
-	return fmt.Errorf("%w: %s mirrors network %s", protocol.ErrWrongNetwork, path, mirrored.ID)
-}
+func (d *directoryStorage) formatLocation(key string) string { return filepath.Join(d.root, key) }
 
-// listMirroredPredecessors returns the networks that precede network in the mirror at root.
-func listMirroredPredecessors(root string, network *protocol.Network) (predecessors []*protocol.Network, err error) {
-	for path := root; ; path = filepath.Join(path, wire.MirrorSuccessorDirectory) {
-		mirrored, err := protocol.LoadNetwork(filepath.Join(path, wire.MirrorNetworkFile))
-		switch {
-		case err == nil && mirrored.ID != network.ID:
-			predecessors = append(predecessors, mirrored)
-		case err != nil && !errors.Is(err, fs.ErrNotExist):
-			return nil, err
-		case err != nil && len(predecessors) > 0 && predecessors[len(predecessors)-1].ID != network.Predecessor:
-			return nil, newOtherNetworkError(root, predecessors[0])
-		default:
-			return predecessors, nil
-		}
+func (d *directoryStorage) addAsMirror(options *client.Options) { options.Mirror = d.root }
+
+func (d *directoryStorage) openPart(key string) error {
+	path := d.formatLocation(key)
+	err := cmp.Or(makePublicDirectory(path), makePublicDirectory(filepath.Join(path, wire.MirrorRoundsDirectory)))
+	if err != nil {
+		return err
 	}
-}
-
-// openMirrorDirectory creates or checks the mirror of network. The caller closes its lock.
-func openMirrorDirectory(network *protocol.Network, path string) (*mirrorDirectory, error) {
-	if err := cmp.Or(makePublicDirectory(path), makePublicDirectory(filepath.Join(path, wire.MirrorRoundsDirectory))); err != nil {
-		return nil, err
-	}
-	d := &mirrorDirectory{path: path, network: network, lock: flock.New(filepath.Join(path, lockFile))}
-	if isLocked, err := d.lock.TryLock(); err != nil {
-		return nil, err
+	lock := flock.New(filepath.Join(path, lockFile))
+	if isLocked, err := lock.TryLock(); err != nil {
+		return err
 	} else if !isLocked {
-		return nil, fmt.Errorf("%s: %w", path, ErrMirrorLocked)
+		return fmt.Errorf("%s: %w", path, ErrMirrorLocked)
 	}
-	if err := d.prepareFiles(); err != nil {
-		d.lock.Close()
-		return nil, err
+	d.locks = append(d.locks, lock)
+	return errors.Join(os.RemoveAll(filepath.Join(path, stagingDirectory)),
+		os.RemoveAll(filepath.Join(path, repairStagingDirectory)))
+}
+
+func (d *directoryStorage) close() {
+	for _, lock := range d.locks {
+		lock.Close()
 	}
-	return d, nil
 }
 
 // makePublicDirectory creates path with publicDirectoryMode whatever the umask. An existing directory keeps its mode.
@@ -102,77 +83,16 @@ func addPublicPermissions(directory string) error {
 	return os.Chmod(directory, info.Mode()|publicDirectoryMode)
 }
 
-// prepareFiles sets initialLatestRound. It changes no file of another network.
-func (d *mirrorDirectory) prepareFiles() error {
-	networkPath := filepath.Join(d.path, wire.MirrorNetworkFile)
-	if existing, err := protocol.LoadNetwork(networkPath); err == nil && existing.ID != d.network.ID {
-		return newOtherNetworkError(d.path, existing)
-	} else if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return err
-	}
-	latest, err := ReadHeader(d.network, filepath.Join(d.path, wire.MirrorLatestHeaderFile))
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return err
-	}
-	d.initialLatestRound = latest.Round
-	return errors.Join(os.RemoveAll(filepath.Join(d.path, stagingDirectory)), os.RemoveAll(filepath.Join(d.path, repairStagingDirectory)),
-		durable.WriteFile(networkPath, d.network.Encode(), 0o644))
+func (d *directoryStorage) readFile(ctx context.Context, key string, maxSize int64) ([]byte, error) {
+	return fetch.ReadLocation(ctx, nil, d.formatLocation(key), maxSize)
 }
 
-func (d *mirrorDirectory) hasSuccessorRounds() bool {
-	_, err := os.Stat(filepath.Join(d.path, wire.MirrorSuccessorDirectory, wire.MirrorLatestHeaderFile))
-	return err == nil
+func (d *directoryStorage) writeFile(_ context.Context, key string, content []byte) error {
+	return durable.WriteFile(d.formatLocation(key), content, 0o644)
 }
 
-// findFirstRound returns the lowest round that has a directory, but at most initialLatestRound.
-func (d *mirrorDirectory) findFirstRound() (uint64, error) {
-	entries, err := os.ReadDir(filepath.Join(d.path, wire.MirrorRoundsDirectory))
-	first := d.initialLatestRound
-	for _, entry := range entries {
-		if round, err := strconv.ParseUint(entry.Name(), 10, 64); err == nil && protocol.IsValidRound(round) {
-			first = min(first, round)
-		}
-	}
-	return first, err
-}
-
-func (d *mirrorDirectory) getFilePath(round uint64, name string) string {
-	return filepath.Join(wire.FormatRoundLocation(d.path, round), name)
-}
-
-// checkHeader returns a *client.ForkError if header conflicts with an intact header of its round or an adjacent one.
-func (d *mirrorDirectory) checkHeader(header protocol.SignedHeader) error {
-	for _, round := range []uint64{header.Round, header.Round - 1, header.Round + 1} {
-		if mirrored, err := ReadHeader(d.network, d.getFilePath(round, protocol.HeaderFile)); err != nil {
-			continue
-		} else if err := netview.CheckHeaderPair(mirrored, header); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-// checkRound returns nil if round has a valid manifest, and each file has the listed size and, with shouldHash, content.
-func (d *mirrorDirectory) checkRound(round uint64, shouldHash bool) error {
-	text, err := os.ReadFile(d.getFilePath(round, protocol.ManifestFile))
-	if err != nil {
-		return err
-	}
-	manifest, err := protocol.ParseManifest(d.network, text)
-	if err != nil {
-		return err
-	} else if manifest.Round != round {
-		return newWrongRoundError(manifest.Round, round)
-	}
-	for _, entry := range manifest.Files {
-		if err := checkFile(d.getFilePath(round, entry.Name), entry, shouldHash); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-func checkFile(path string, entry protocol.ManifestEntry, shouldHash bool) error {
+func (d *directoryStorage) checkFile(_ context.Context, key string, entry protocol.ManifestEntry, shouldHash bool) error {
+	path := d.formatLocation(key)
 	if info, err := os.Stat(path); err != nil {
 		return err
 	} else if info.Size() != entry.Size {
@@ -192,37 +112,33 @@ func checkFile(path string, entry protocol.ManifestEntry, shouldHash bool) error
 	return err
 }
 
-// installRound moves the verified transcript in staging to the directory of round, and deletes an incomplete copy.
-func (d *mirrorDirectory) installRound(round uint64, staging string) error {
-	destination := d.getFilePath(round, "")
-	if err := d.checkRound(round, false); errors.Is(err, protocol.ErrWrongNetwork) || errors.Is(err, ErrWrongRound) {
-		return fmt.Errorf("move %s away: %w", destination, err) // It can be the only copy of that transcript.
-	} else if err := addPublicPermissions(staging); err != nil {
-		return err
-	} else if err := os.RemoveAll(destination); err != nil {
-		return err
+// listRounds knows no round to be complete, because anybody can delete a file.
+func (d *directoryStorage) listRounds(_ context.Context, key string) (map[uint64]bool, error) {
+	entries, err := os.ReadDir(d.formatLocation(key))
+	rounds := map[uint64]bool{}
+	for _, entry := range entries {
+		if round, err := strconv.ParseUint(entry.Name(), 10, 64); err == nil {
+			rounds[round] = false
+		}
 	}
-	return errors.Join(os.Rename(staging, destination), durable.SyncDirectory(filepath.Dir(destination)))
+	return rounds, err
 }
 
-// writeLatestRound records header as the mirror's latest, with the amendments that it authenticates.
-func (d *mirrorDirectory) writeLatestRound(configuration *protocol.Configuration, header protocol.SignedHeader) error {
-	text, err := json.Marshal(wire.Amendments{Amendments: append([]protocol.AdoptedAmendment{}, configuration.Amendments(header.Round)...), Header: &header})
+func (d *directoryStorage) saveRound(ctx context.Context, round roundCopy) (*verify.Report, error) {
+	part := d.formatLocation(round.partKey)
+	staging, destination := filepath.Join(part, stagingDirectory), wire.FormatRoundLocation(part, round.header.Round)
+	if round.isRepair {
+		staging = filepath.Join(part, repairStagingDirectory)
+	}
+	report, err := round.source.Transcripts().ExportVerified(ctx, round.header, staging, round.options)
 	if err != nil {
-		return err
-	} else if err := durable.WriteFile(filepath.Join(d.path, wire.MirrorAmendmentsFile), text, 0o644); err != nil {
-		return err
+		return nil, err
 	}
-	return durable.WriteFile(filepath.Join(d.path, wire.MirrorLatestHeaderFile), header.Encode(), 0o644)
-}
-
-// readRejectionTime returns the time of the last rejection by the mirror at root, or zero if none is recorded.
-func readRejectionTime(root string) time.Time {
-	text, _ := os.ReadFile(filepath.Join(root, rejectionTimeFile))
-	rejectionTime, _ := time.Parse(time.RFC3339, string(text))
-	return rejectionTime
-}
-
-func writeRejectionTime(root string, rejectionTime time.Time) error {
-	return durable.WriteFile(filepath.Join(root, rejectionTimeFile), []byte(rejectionTime.UTC().Format(time.RFC3339)), 0o644)
+	defer os.RemoveAll(staging)
+	if err := addPublicPermissions(staging); err != nil {
+		return nil, err
+	} else if err := os.RemoveAll(destination); err != nil {
+		return nil, err
+	}
+	return report, errors.Join(os.Rename(staging, destination), durable.SyncDirectory(filepath.Dir(destination)))
 }

@@ -13,7 +13,7 @@ import (
 // MirrorMetrics is the prometheus.Collector of a Mirror. The zero value is ready to use.
 type MirrorMetrics struct {
 	mutex                sync.Mutex
-	directory            string
+	directory            string            // "" for a bucket, which has no free space to report.
 	network              *protocol.Network // Nil until the mirror's directory is open.
 	latestRound          uint64
 	rejectionCount       int
@@ -33,10 +33,16 @@ func (m *MirrorMetrics) addIncompleteRounds(count int) {
 	m.incompleteRoundCount += count
 }
 
-func (m *MirrorMetrics) setLatestRound(directory string, network *protocol.Network, round uint64) {
+func (m *MirrorMetrics) setLatestRound(network *protocol.Network, round uint64) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	m.directory, m.network, m.latestRound = directory, network, round
+	m.network, m.latestRound = network, round
+}
+
+func (m *MirrorMetrics) setDirectory(directory string) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.directory = directory
 }
 
 func (m *MirrorMetrics) countRejection() {

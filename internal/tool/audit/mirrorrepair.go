@@ -4,24 +4,29 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"path"
 	"slices"
 	"time"
 
 	"petrel.example/petrel/client"
 	"petrel.example/petrel/client/wire"
+	"petrel.example/petrel/internal/platform/retry"
+	"petrel.example/petrel/protocol"
 )
 
 // The pause between two attempts to fill a gap doubles within these limits.
 const minRepairDelay, maxRepairDelay = time.Second, time.Hour
 
+var errGapsRemain = errors.New("gaps remain")
+
 // roundGap is a range of missing or incomplete rounds. It includes both ends.
 type roundGap struct{ first, last uint64 }
 
 // repairRounds downloads the missing and incomplete rounds from first to last, and retries until
-// r.followingEnd. If first is 0, it starts at the lowest mirrored round, compares only
+// r.following ends. If first is 0, it starts at the lowest mirrored round, compares only
 // the sizes of files, and does not fail because of pruned rounds, which a user may have skipped.
-func (r *mirrorRun) repairRounds(ctx context.Context, source *client.Client, directory *mirrorDirectory, first, last uint64) error {
-	gaps, err := directory.findGaps(ctx, first, last)
+func (r *mirrorRun) repairRounds(ctx context.Context, source *client.Client, part *mirrorPart, first, last uint64) error {
+	gaps, err := part.findGaps(ctx, first, last)
 	if err != nil {
 		r.abort(err)
 		return err
@@ -29,40 +34,51 @@ func (r *mirrorRun) repairRounds(ctx context.Context, source *client.Client, dir
 	for _, gap := range gaps {
 		r.Metrics.addIncompleteRounds(int(gap.last - gap.first + 1))
 	}
-	for delay := minRepairDelay; len(gaps) > 0; delay = min(2*delay, maxRepairDelay) {
-		var result error
+	// An attempt that has begun runs to its end, but none follows the end of following.
+	var result error
+	retry.RunUntilSuccess(r.following, minRepairDelay, maxRepairDelay, func() error {
+		result = nil
 		for i := range gaps {
-			err := r.fillGap(ctx, source, directory, &gaps[i])
+			err := r.fillGap(ctx, source, part, &gaps[i])
 			if _, isFork := errors.AsType[*client.ForkError](err); isFork || ctx.Err() != nil {
 				r.abort(err)
-				return err
+				result = err
+				return nil
 			} else if err == nil {
 				continue
 			} else if first != 0 || client.GetProblemCode(err) != wire.CodePruned {
 				result = err
 			}
-			r.reportGap(err)
+			r.reportWarning(err)
 		}
 		gaps = slices.DeleteFunc(gaps, func(gap roundGap) bool { return gap.last < gap.first })
-		select {
-		case <-r.followingEnd:
-			return result
-		case <-time.After(delay):
+		if len(gaps) > 0 {
+			return errGapsRemain
 		}
-	}
-	return nil
+		return nil
+	})
+	return result
 }
 
 // findGaps takes first and last as repairRounds does.
-func (d *mirrorDirectory) findGaps(ctx context.Context, first, last uint64) (gaps []roundGap, err error) {
+func (p *mirrorPart) findGaps(ctx context.Context, first, last uint64) (gaps []roundGap, err error) {
+	isComplete, err := p.storage.listRounds(ctx, path.Join(p.key, wire.MirrorRoundsDirectory))
+	if err != nil {
+		return nil, err
+	}
 	shouldHash := first != 0
 	if first == 0 {
-		if first, err = d.findFirstRound(); err != nil {
-			return nil, err
+		first = p.initialLatestRound
+		for round := range isComplete {
+			if protocol.IsValidRound(round) {
+				first = min(first, round)
+			}
 		}
 	}
 	for round := max(first, 1); round <= last && ctx.Err() == nil; round++ {
-		if d.checkRound(round, shouldHash || round == last) == nil {
+		shouldHashRound := shouldHash || round == last
+		isKnownComplete, isListed := isComplete[round]
+		if (isKnownComplete && !shouldHashRound) || (isListed && p.checkRound(ctx, round, shouldHashRound) == nil) {
 			continue
 		} else if count := len(gaps); count > 0 && gaps[count-1].last == round-1 {
 			gaps[count-1].last = round
@@ -75,30 +91,25 @@ func (d *mirrorDirectory) findGaps(ctx context.Context, first, last uint64) (gap
 
 // fillGap shrinks gap from its end until a round fails. Operators prune the oldest rounds
 // first, so a long range of pruned rounds costs one attempt.
-func (r *mirrorRun) fillGap(ctx context.Context, source *client.Client, directory *mirrorDirectory, gap *roundGap) error {
+func (r *mirrorRun) fillGap(ctx context.Context, source *client.Client, part *mirrorPart, gap *roundGap) error {
 	source.RefreshConfiguration(ctx) // Operators can have moved. The next request reports an outage.
 	for ; gap.last >= gap.first; gap.last-- {
 		round, _, err := source.CompareRound(ctx, gap.last)
 		if err == nil {
-			err = directory.checkHeader(round.SignedHeader)
+			err = part.checkHeader(ctx, round.SignedHeader)
 		}
 		if err == nil {
-			err = r.copyRound(ctx, source, round.Header, directory, repairStagingDirectory)
+			err = r.copyRound(ctx, part, roundCopy{source: source, header: round.Header, isRepair: true})
 		}
 		if err != nil {
-			return directory.newGapError(*gap, err)
+			return part.newGapError(*gap, err)
 		}
 		r.Metrics.addIncompleteRounds(-1)
 	}
 	return nil
 }
 
-func (d *mirrorDirectory) newGapError(gap roundGap, cause error) error {
-	return fmt.Errorf("rounds %d to %d are missing or incomplete in %s: %w", gap.first, gap.last, d.path, cause)
-}
-
-func (r *mirrorRun) reportGap(err error) {
-	r.handlerMutex.Lock()
-	defer r.handlerMutex.Unlock()
-	r.HandleGap(err)
+func (p *mirrorPart) newGapError(gap roundGap, cause error) error {
+	return fmt.Errorf("rounds %d to %d are missing or incomplete in %s: %w", gap.first, gap.last, p.formatLocation(),
+		cause)
 }

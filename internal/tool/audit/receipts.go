@@ -69,12 +69,14 @@ func (a *Auditor) VerifyReceiptRounds(ctx context.Context) error {
 			rounds[lookup.Round] = true
 		}
 	}
-	for _, round := range slices.Sorted(maps.Keys(rounds)) {
-		if err := a.verifyPublishedRound(ctx, a.Client, round); err != nil {
-			return err
+	return RunPipeline(ctx, func(_ context.Context, pipeline *Pipeline) error {
+		for _, round := range slices.Sorted(maps.Keys(rounds)) {
+			if err := pipeline.AddJob(a.newRound(a.Client, round, "").newJob()); err != nil {
+				return err
+			}
 		}
-	}
-	return nil
+		return nil
+	})
 }
 
 // CheckRemainder returns nil if the added rounds have honoured every receipt.

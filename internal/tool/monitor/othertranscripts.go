@@ -45,9 +45,9 @@ func (m *Monitor) verifyOtherTranscripts(ctx context.Context, n *followedNetwork
 	if a == nil {
 		return false, nil
 	}
-	attemptContext, cancel := context.WithTimeout(ctx, getAttemptTimeout(a.report.Header)*time.Duration(n.client.Network().OperatorCount()))
+	attemptContext, cancel := context.WithTimeout(ctx, getAttemptTimeout(a.Report.Header)*time.Duration(n.client.Network().OperatorCount()))
 	defer cancel()
-	a.rejections, err = n.client.Transcripts().VerifyOtherTranscripts(attemptContext, a.report)
+	a.rejections, err = n.client.Transcripts().VerifyOtherTranscripts(attemptContext, a.Report)
 	if m.stopAtFork(err); errors.Is(err, context.DeadlineExceeded) {
 		err = nil // The round itself is verified.
 	}

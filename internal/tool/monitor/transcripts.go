@@ -8,24 +8,19 @@ import (
 	"io/fs"
 	"maps"
 	"slices"
-	"sync"
 	"time"
-
-	"golang.org/x/sync/semaphore"
 
 	"petrel.example/petrel/client"
 	"petrel.example/petrel/client/wire"
+	"petrel.example/petrel/internal/tool/audit"
 	"petrel.example/petrel/protocol"
 	"petrel.example/petrel/verify"
 )
 
 const (
 	// One step tries at most this many new or failed rounds of a network, and then saves the state.
-	maxNewRoundCount, maxRetryCount = 64, 8
-	// Small rounds are limited by round trips, so several are verified at once. A round takes
-	// one more slot for each inputsPerSlot, which keeps a single large transcript of each queue in TMPDIR.
-	slotCount, inputsPerSlot = 8, 1000
-	maxRetryDelay            = 10 * time.Minute
+	maxNewRoundCount, maxRetryCount = audit.MaxPendingJobCount, 8
+	maxRetryDelay                   = 10 * time.Minute
 	// The timeout of an attempt doubles with each that has timed out, for a monitor on a slow link.
 	baseAttemptTimeout, attemptTimeoutPerInput = time.Minute, 3 * time.Millisecond
 	maxTimeoutDoublingCount                    = 4
@@ -60,17 +55,14 @@ type roundFailure struct {
 	reportedEvents []Event
 }
 
-// attempt is one try to verify a round. Its other fields are final once done is closed.
+// attempt is one try to verify a round.
 type attempt struct {
 	round uint64
 	queue roundQueue
 	// isDeferred says that the operators of a network that has ended are gone.
 	isDeferred bool
 	failure    roundFailure // Of the earlier attempts.
-	done       chan struct{}
-	report     *verify.Report
-	err        error
-	duration   time.Duration
+	audit.Outcome
 	// rejections are the verdicts against single transcripts. Another one can still be valid.
 	rejections []error
 }
@@ -78,15 +70,13 @@ type attempt struct {
 // verifyNextRounds is one step of the loop of queue.
 func (m *Monitor) verifyNextRounds(ctx context.Context, n *followedNetwork, queue roundQueue) (hasMore bool, err error) {
 	attempts, hasMore, err := m.planAttempts(n, queue)
-	var workers sync.WaitGroup
-	workers.Go(func() { m.startAttempts(ctx, n, attempts, &workers) })
-	for _, a := range attempts {
-		<-a.done
-		if m.stopAtFork(a.err); ctx.Err() == nil {
-			err = cmp.Or(err, m.recordAttempt(n, a))
+	// The pipeline fails only with the error of ctx, so that no round holds up a later one.
+	audit.RunPipeline(ctx, func(_ context.Context, pipeline *audit.Pipeline) error {
+		for _, a := range attempts {
+			pipeline.AddJob(m.newJob(n, a, func() { err = cmp.Or(err, m.recordAttempt(n, a)) }))
 		}
-	}
-	workers.Wait()
+		return nil
+	})
 	if len(attempts) == 0 {
 		return hasMore, err
 	}
@@ -101,7 +91,7 @@ func (m *Monitor) planAttempts(n *followedNetwork, queue roundQueue) (attempts [
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	addAttempt := func(round uint64) {
-		attempts = append(attempts, &attempt{round: round, queue: queue, failure: n.FailedRounds[round], done: make(chan struct{}),
+		attempts = append(attempts, &attempt{round: round, queue: queue, failure: n.FailedRounds[round],
 			isDeferred: queue == newQueue && n.hasAllHeaders() && n.hasBeenPolled && n.reachableCount < n.client.Network().Quorum()})
 	}
 	if queue == newQueue {
@@ -130,26 +120,24 @@ func (m *Monitor) planAttempts(n *followedNetwork, queue roundQueue) (attempts [
 	return attempts, hasMore, nil
 }
 
-// startAttempts starts each of attempts, in order, as slots become free.
-func (m *Monitor) startAttempts(ctx context.Context, n *followedNetwork, attempts []*attempt, workers *sync.WaitGroup) {
-	slots := semaphore.NewWeighted(slotCount)
-	for _, a := range attempts {
-		header, err := m.directory.readHeader(n.client.Network(), a.round)
-		weight := int64(min(1+header.InputCount/inputsPerSlot, slotCount))
-		if err == nil {
-			err = slots.Acquire(ctx, weight)
-		}
-		if a.err = err; err != nil {
-			close(a.done)
-			continue
-		}
-		workers.Go(func() {
-			defer close(a.done)
-			defer slots.Release(weight)
-			start := time.Now()
-			a.report, a.err = m.verifyRound(ctx, n.client, header, a)
-			a.duration = time.Since(start)
-		})
+// newJob returns the job that runs a, and then calls recordOutcome unless it has found a fork.
+func (m *Monitor) newJob(n *followedNetwork, a *attempt, recordOutcome func()) audit.Job {
+	var header protocol.SignedHeader
+	return audit.Job{
+		FetchInputCount: func(context.Context) (_ int, err error) {
+			header, err = m.directory.readHeader(n.client.Network(), a.round)
+			return header.InputCount, err
+		},
+		Verify: func(ctx context.Context) (*verify.Report, error) { return m.verifyRound(ctx, n.client, header, a) },
+		HandleOutcome: func(outcome audit.Outcome) error {
+			a.Outcome = outcome
+			if isFork(a.Err) {
+				m.stopAtFork(a.Err)
+			} else {
+				recordOutcome()
+			}
+			return nil
+		},
 	}
 }
 
@@ -212,13 +200,12 @@ func (m *Monitor) verifyAtMirror(ctx context.Context, source *client.Client, hea
 	if errors.Is(err, client.ErrUnreachable) {
 		return nil, err
 	}
-	transcript, err := source.Transcripts().VerifyLocation(ctx, wire.FormatRoundLocation(mirror, header.Round), client.ExportOptions{})
+	location := wire.FormatRoundLocation(mirror, header.Round)
+	transcript, err := audit.VerifyLocation(ctx, source, location, header.Round, client.ExportOptions{})
 	if err != nil {
 		return nil, err
 	}
-	if transcript.Close(); transcript.Header.Round != header.Round {
-		return nil, fmt.Errorf("it serves round %d in its place", transcript.Header.Round)
-	}
+	transcript.Close()
 	return transcript.Report, client.CheckHeadersEqual(header, transcript.Header)
 }
 
@@ -241,26 +228,26 @@ func (m *Monitor) recordAttempt(n *followedNetwork, a *attempt) error {
 	if len(a.failure.reportedEvents) > 0 {
 		a.failure.IsVerified = false // Only a later EventVerified says that the round is correct.
 	}
-	if failure := a.failure; failure.IsVerified && a.err != nil && !errors.Is(a.err, ErrLocalFailure) {
+	if failure := a.failure; failure.IsVerified && a.Err != nil && !errors.Is(a.Err, ErrLocalFailure) {
 		delete(n.FailedRounds, a.round) // Other transcripts get one try, and may be pruned by now.
 		return nil
-	} else if errors.Is(a.err, errDeferred) {
+	} else if errors.Is(a.Err, errDeferred) {
 		if failure.err, failure.retryAt = nil, (time.Time{}); a.queue == failedQueue {
 			failure.queue = prunedQueue
 		}
 		n.FailedRounds[a.round], n.NextRound = failure, max(n.NextRound, a.round+1)
 		return nil
-	} else if a.err != nil {
-		failure.err = fmt.Errorf("round %d is not verified: %w", a.round, a.err)
+	} else if a.Err != nil {
+		failure.err = fmt.Errorf("round %d is not verified: %w", a.round, a.Err)
 		failure.retryDelay = min(max(2*failure.retryDelay, m.options.PollInterval), maxRetryDelay)
-		if failure.retryAt = time.Now().Add(failure.retryDelay); errors.Is(a.err, context.DeadlineExceeded) {
+		if failure.retryAt = time.Now().Add(failure.retryDelay); errors.Is(a.Err, context.DeadlineExceeded) {
 			failure.timeoutCount++
 		}
 		n.FailedRounds[a.round], n.NextRound = failure, max(n.NextRound, a.round+1)
 		return failure.err
 	}
-	header := a.report.Header
-	if err := m.recordAmendments(n, a.report.Configuration, header); err != nil {
+	header := a.Report.Header
+	if err := m.recordAmendments(n, a.Report.Configuration, header); err != nil {
 		return err
 	}
 	if err := m.reportVerified(n, a); err != nil {
@@ -268,15 +255,15 @@ func (m *Monitor) recordAttempt(n *followedNetwork, a *attempt) error {
 	}
 	n.queueOtherTranscripts(a)
 	delete(n.FailedRounds, a.round)
-	if n.NextRound = max(n.NextRound, a.round+1); header.InputCount < inputsPerSlot {
+	if n.NextRound = max(n.NextRound, a.round+1); header.InputCount < audit.InputsPerSlot {
 		return nil // Verifying it again after a crash costs little more than a sync.
 	}
 	return m.directory.writeState(m.state)
 }
 
 func (m *Monitor) reportVerified(n *followedNetwork, a *attempt) error {
-	return m.reportEvent(Event{Kind: EventVerified, NetworkID: n.ID, Round: a.round, Report: a.report,
-		HeaderHash: a.report.Header.HeaderHash, InputCount: &a.report.Header.InputCount, VerifySeconds: a.duration.Seconds()})
+	return m.reportEvent(Event{Kind: EventVerified, NetworkID: n.ID, Round: a.round, Report: a.Report,
+		HeaderHash: a.Report.Header.HeaderHash, InputCount: &a.Report.Header.InputCount, VerifySeconds: a.Duration.Seconds()})
 }
 
 func (m *Monitor) reportRejections(n *followedNetwork, a *attempt) error {

@@ -135,6 +135,13 @@ test("both verifiers give the same verdict", async (t) => {
   const answerWithProblem = (status, code) => answerWith(status, { "Content-Type": "application/problem+json" }, JSON.stringify({ code }));
   const dropRequest = (_, response) => void response.destroy();
   let readCount;
+  const readCountsByPath = new Map();
+  /** A second replica answers each second request for the manifest, and four of five for another file. */
+  const answerInTurn = (editContent) => (content, { req: { url } }) => {
+    const count = readCountsByPath.get(url) ?? 0;
+    readCountsByPath.set(url, count + 1);
+    return (url.includes("manifest") ? count % 2 === 0 : count % 5 === 4) ? content : editContent(content);
+  };
   for (const [name, flags, pattern, expected, editAnswer] of [
     ["a list that changes after its first read", `${TRANSCRIPT} --receipts receipt`, /\/inputs.bin/, "valid", (content) => (readCount++ === 0 ? content : flipBit(content))],
     ["a list that changes with each read", TRANSCRIPT, /outputs.bin/, "file_content", (content) => Buffer.from(content).fill(++readCount, 0, 1)],
@@ -146,7 +153,13 @@ test("both verifiers give the same verdict", async (t) => {
     ["an operator's not_found for a round", TRANSCRIPT, /./, "unavailable", answerWithProblem(404, "not_found")],
     ["an operator's pruned for a list", TRANSCRIPT, /outputs.bin/, "unavailable", answerWithProblem(410, "pruned")],
     ["HTTP 410 for a round", TAIL, /rounds/, "unavailable", answerWith(410)],
-    ["a redirect", TRANSCRIPT, /./, "unavailable", answerWith(302, { Location: "/" })],
+    ["HTTP 429 for each second request", TAIL, /outputs|latest/, "valid", (content, response) => (readCount++ % 2 ? content : answerWith(429, { "Retry-After": 1 })(content, response))],
+    ["one HTTP 503", TRANSCRIPT, /outputs.bin/, "valid", (content, response) => (readCount++ ? content : answerWith(503)(content, response))],
+    ["a redirect to the file", TRANSCRIPT, /^\/rounds/, "valid", (content, response) => answerWith(307, { Location: `/.//${response.req.url}` })(content, response)],
+    ["a redirect to plain HTTP on another host", TRANSCRIPT, /./, "unavailable", (content, response) => answerWith(302, { Location: `http://localhost:${response.req.socket.localPort}/` })(content, response)],
+    ["a replica without the round", TRANSCRIPT, /manifest|outputs/, "valid", answerInTurn(() => undefined)],
+    ["a replica with other files", TRANSCRIPT, /manifest|outputs/, "valid", answerInTurn(flipBit)],
+    ["an endless redirect", TRANSCRIPT, /./, "unavailable", answerWith(302, { Location: "/" })],
     ["an HTML page for latest.json", TAIL, /latest/, "unavailable", answerWith(200, { "Content-Type": "text/html" })],
     ["HTTP 503 for latest.json", TAIL, /latest/, OUTAGE, answerWith(503)],
     ["a truncated response for latest.json", TAIL, /latest/, OUTAGE, (_, response) => response.writeHead(200, { "Content-Length": 99, Connection: "close" }).end("{")],
@@ -157,9 +170,21 @@ test("both verifiers give the same verdict", async (t) => {
   ]) {
     await t.test(name, async (t) => {
       const url = await serveFiles(t, original, (path, content, response) => (pattern.test(path) ? editAnswer(content, response) : content));
-      await assertVerdict(formatFlags(flags, url), expected, () => (readCount = 0));
+      await assertVerdict(formatFlags(flags, url), expected, () => {
+        readCount = 0;
+        readCountsByPath.clear();
+      });
     });
   }
+
+  await t.test("a token in the query", async (t) => {
+    const url = await startServer(t, async (request, response) => {
+      const [path, query] = request.url.split("?");
+      const content = query === "sig=TOKEN" ? await readFile(join(original, path)).catch(() => undefined) : undefined;
+      response.writeHead(content ? 200 : 403).end(content);
+    });
+    await assertVerdict(formatFlags(TAIL, `${url}/?sig=TOKEN`), "valid");
+  });
 
   for (const [name, flags, expected, fault] of [
     ["operators across a handover", `old --from ${lastRound} --receipts receipt`, "valid"],

@@ -41,7 +41,11 @@ const MAX_AMENDMENTS_SIZE = 8 << 20;
 export async function fetchNetwork(url: string, expectedId: Hex, { signal = new AbortController().signal } = {}): Promise<Network> {
   // The error of fetch would repeat the URL, and a hash cannot be told from a key, so neither argument is echoed.
   check(String(url).includes("/") || redactKeys(url) === url, "url looks like a private key, expected the URL of a network file");
-  const network = parseNetwork(await fetchText(url, { signal }));
+  return fetchNetworkAt(url, { signal }, expectedId);
+}
+
+export async function fetchNetworkAt(url: string, request: HttpRequest, expectedId: Hex): Promise<Network> {
+  const network = parseNetwork(await fetchText(url, request));
   check(network.network_id === hex32.parse(expectedId, "expectedId"), `network_id is ${network.network_id}, which differs from expectedId`);
   return network;
 }
@@ -205,7 +209,7 @@ export class Endpoints {
 
   /** Downloads a list of `count` rows of `rowSize` bytes whose Merkle root is `root`. */
   async fetchList(operator: number, signal: AbortSignal, list: RoundList): Promise<Uint8Array[]> {
-    return this.fetchListAt(this.formatUrl(operator, formatListPath(list)), signal, list);
+    return this.fetchListAt(this.formatUrl(operator, formatListPath(list)), { signal }, list);
   }
 
   /** Returns the meter for a download of `list` that starts now. */
@@ -213,9 +217,9 @@ export class Endpoints {
     return new LinkMeter(this.#listUrls(formatListPath(list)), this.network.threshold, 2 * list.count * list.rowSize);
   }
 
-  async fetchListAt(url: string, signal: AbortSignal, { name, count, rowSize, root }: RoundList): Promise<Uint8Array[]> {
+  async fetchListAt(url: string, request: HttpRequest, { name, count, rowSize, root }: RoundList): Promise<Uint8Array[]> {
     const maxSize = count * rowSize;
-    const body = await fetchBody(url, { signal, maxSize });
+    const body = await fetchBody(url, { ...request, maxSize });
     checkEqual(`the size of the ${name}`, body.length, maxSize);
     const rows = splitBytes(body, rowSize);
     checkEqual(`the root of the ${name}`, computeMerkleRoot(rows), root);
@@ -225,10 +229,10 @@ export class Endpoints {
 
   /** Adopts the operator's amendments if they match `header`, which defaults to the operator's latest. */
   async adoptAmendments(operator: number, signal: AbortSignal, header?: Header): Promise<void> {
-    const isOwnNetwork = await this.adoptAmendmentsAt(this.formatUrl(operator, "amendments"), signal, header);
+    const isOwnNetwork = await this.adoptAmendmentsAt(this.formatUrl(operator, "amendments"), { signal }, header);
     if (isOwnNetwork) return;
     // An operator of a successor may have taken over the address.
-    const isPredecessor = await this.adoptAmendmentsAt(this.formatUrl(operator, `predecessors/${this.network.network_id}`), signal, header).catch(() => false);
+    const isPredecessor = await this.adoptAmendmentsAt(this.formatUrl(operator, `predecessors/${this.network.network_id}`), { signal }, header).catch(() => false);
     check(isPredecessor === true || isOwnNetwork === undefined, "the amendments are those of another network");
   }
 
@@ -240,8 +244,8 @@ export class Endpoints {
   }
 
   /** Reports whether the header in the document at `url` names this network. Before round 1 there is none, and the result is undefined. */
-  async adoptAmendmentsAt(url: string, signal: AbortSignal, header?: Header): Promise<boolean | undefined> {
-    const document = await fetchDocument(url, { signal, maxSize: MAX_AMENDMENTS_SIZE });
+  async adoptAmendmentsAt(url: string, request: HttpRequest, header?: Header): Promise<boolean | undefined> {
+    const document = await fetchDocument(url, { ...request, maxSize: MAX_AMENDMENTS_SIZE });
     const isOwnNetwork = document.header ? Object(document.header).network_id === this.network.network_id : undefined;
     if (isOwnNetwork !== false) this.#adoptDocument(document, header);
     return isOwnNetwork;

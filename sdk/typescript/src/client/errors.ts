@@ -77,6 +77,16 @@ export class OperatorError extends Error {
 /** A server that is no operator, such as a mirror, has no such file. */
 export class MissingFileError extends OperatorError {}
 
+/** HTTP 403, which is also how an object store answers for a missing object, unless the reader may list the bucket. */
+export class ForbiddenError extends OperatorError {}
+
+/** A response without a problem document after which the same request can succeed. */
+export class RefusalError extends OperatorError {
+  constructor(readonly status: number, readonly delaySeconds: number) {
+    super("unreachable", `HTTP ${status}`);
+  }
+}
+
 /** A response is longer than its limit. */
 export class OversizeError extends OperatorError {}
 

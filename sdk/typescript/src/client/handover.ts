@@ -2,11 +2,11 @@
 import { computeFingerprint, type Header, type Hex, type Network } from "../protocol/index.js";
 import { throwIfAborted, waitForPromise, waitForTimeout } from "./abort.js";
 import type { SendAttempt } from "./attempts.js";
-import { type Endpoints, fetchNetwork, type RoundList } from "./endpoints.js";
+import { type Endpoints, fetchNetwork, fetchNetworkAt, type RoundList } from "./endpoints.js";
 import { ignoreRequestError, SuccessorError } from "./errors.js";
 import { type Failover, FIRST_ANSWER_GRACE_PERIOD_MS } from "./failover.js";
 import { fetchWithFallback, type ReadMirror } from "./fallback.js";
-import { fetchText, joinLocation } from "./http.js";
+import { fetchText, type HttpRequest, joinLocation } from "./http.js";
 import { findMirrorPart } from "./mirror.js";
 
 /** The addresses that are not in use are asked for amendments if no quorum has answered by then. */
@@ -54,16 +54,16 @@ export class Handover {
     const answers = this.failover.askAll(controller.signal, (operator, signal) => endpoints.adoptAmendments(operator, signal));
     const hasQuorum = answers.then(({ length }) => length >= endpoints.network.threshold, () => false);
     let hasProof = false;
-    const adoptProof = async (url: string): Promise<void> => {
-      await endpoints.adoptAmendmentsAt(url, controller.signal);
+    const adoptProof = async (url: string, request: HttpRequest = { signal: controller.signal }): Promise<void> => {
+      await endpoints.adoptAmendmentsAt(url, request);
       hasProof = endpoints.finalRound !== 0 || haveSourcesChanged();
     };
-    const proofs = this.#listProofUrls().map(adoptProof);
+    const proofs = this.#listProofUrls().map((url) => adoptProof(url));
     if (this.options.mirror !== undefined) proofs.push(this.#askMirror("amendments.json", controller.signal, adoptProof));
     // After a mistaken change of addresses, only the former ones serve the correction.
     const unusedUrls = endpoints.listUnusedUrls("amendments");
     async function askUnusedAddresses(): Promise<void> {
-      if (!(await Promise.race([hasQuorum, waitForTimeout(UNUSED_ADDRESS_DELAY_MS, controller.signal)]))) await Promise.allSettled(unusedUrls.map(adoptProof));
+      if (!(await Promise.race([hasQuorum, waitForTimeout(UNUSED_ADDRESS_DELAY_MS, controller.signal)]))) await Promise.allSettled(unusedUrls.map((url) => adoptProof(url)));
     }
     if (unusedUrls.length > 0) proofs.push(askUnusedAddresses());
     // A minority of the old operators could hide the closing amendment, and a proof from before the last round can lack later ones.
@@ -83,7 +83,7 @@ export class Handover {
   async waitForMirroredHeader(round: number, pollIntervalMs: number, signal: AbortSignal): Promise<Header> {
     for (;;) {
       await waitForTimeout(this.options.mirror === undefined ? Infinity : pollIntervalMs, signal);
-      if (!this.endpoints.hasEnded) await this.#askMirror("amendments.json", signal, (url, signal) => this.endpoints.adoptAmendmentsAt(url, signal));
+      if (!this.endpoints.hasEnded) await this.#askMirror("amendments.json", signal, (url, request) => this.endpoints.adoptAmendmentsAt(url, request));
       const header = await this.fetchMirroredHeader(round, signal);
       if (header) return header;
     }
@@ -101,7 +101,7 @@ export class Handover {
     let mirrored: Network | undefined;
     const askOperators = (signal: AbortSignal | undefined): Promise<Network> => this.fetchAgreedSuccessor(networkId, signal);
     const readMirror: ReadMirror<Network> = async (signal) =>
-      (mirrored = await this.#askMirror("successor/network.json", signal, (url, signal) => fetchNetwork(url, networkId, { signal })));
+      (mirrored = await this.#askMirror("successor/network.json", signal, (url, request) => fetchNetworkAt(url, request, networkId)));
     const network = listed ?? await askOperators(signal).catch((error: unknown) => {
       if (this.options.mirror === undefined || !(error instanceof SuccessorError)) throw error;
       return fetchWithFallback(FIRST_ANSWER_GRACE_PERIOD_MS, signal, readMirror, askOperators);
@@ -120,8 +120,9 @@ export class Handover {
   /** Returns the file of an earlier network, from the operators or else the mirror. */
   async fetchPredecessor(networkId: Hex, signal = new AbortController().signal): Promise<Network> {
     return this.#fetchAgreedNetwork(networkId, signal, (operator, signal) => this.endpoints.fetchPredecessor(operator, signal, networkId)).catch(async (error: unknown) => {
-      const part = this.options.mirror && (await findMirrorPart(this.options.mirror, networkId, (url) => fetchText(url, { signal })));
-      const network = part && (await fetchNetwork(joinLocation(part, "network.json"), networkId, { signal }).catch(() => undefined));
+      const request = { signal, isMirror: true };
+      const part = this.options.mirror && (await findMirrorPart(this.options.mirror, networkId, (url) => fetchText(url, request)));
+      const network = part && (await fetchNetworkAt(joinLocation(part, "network.json"), request, networkId).catch(() => undefined));
       throwIfAborted(signal);
       if (!network) throw error;
       return network;
@@ -144,21 +145,22 @@ export class Handover {
   /** Returns the mirror's header of a round of a network that has ended, or undefined. */
   async fetchMirroredHeader(round: number, signal: AbortSignal | undefined): Promise<Header | undefined> {
     if (!this.endpoints.hasEnded) return undefined;
-    return this.#askMirror(`rounds/${round}/header.json`, signal, (url, signal) => this.endpoints.fetchHeaderAt(url, { signal }, round));
+    return this.#askMirror(`rounds/${round}/header.json`, signal, (url, request) => this.endpoints.fetchHeaderAt(url, request, round));
   }
 
   /** Like fetchMirroredHeader, for the round's inputs or outputs. With `allowsAnySource`, the network need not have ended. */
   async fetchMirroredList(list: RoundList, signal: AbortSignal | undefined, allowsAnySource: boolean): Promise<Uint8Array[] | undefined> {
     if (!this.endpoints.hasEnded && !allowsAnySource) return undefined;
-    return this.#askMirror(`rounds/${list.round}/${list.name}.bin`, signal, (url, signal) => this.endpoints.fetchListAt(url, signal, list));
+    return this.#askMirror(`rounds/${list.round}/${list.name}.bin`, signal, (url, request) => this.endpoints.fetchListAt(url, request, list));
   }
 
   /** Returns undefined if there is no mirror, or it has no valid answer. */
-  async #askMirror<T>(path: string, signal = new AbortController().signal, sendRequest: (url: string, signal: AbortSignal) => Promise<T>): Promise<T | undefined> {
+  async #askMirror<T>(path: string, signal = new AbortController().signal, sendRequest: (url: string, request: HttpRequest) => Promise<T>): Promise<T | undefined> {
     const { mirror } = this.options;
     if (mirror === undefined) return undefined;
-    const part = this.#mirrorPart ?? (await findMirrorPart(mirror, this.endpoints.network.network_id, (url) => fetchText(url, { signal })));
+    const request = { signal, isMirror: true };
+    const part = this.#mirrorPart ?? (await findMirrorPart(mirror, this.endpoints.network.network_id, (url) => fetchText(url, request)));
     this.#mirrorPart ??= part;
-    return sendRequest(joinLocation(part ?? mirror, path), signal).catch(() => void throwIfAborted(signal));
+    return sendRequest(joinLocation(part ?? mirror, path), request).catch(() => void throwIfAborted(signal));
   }
 }

@@ -4,8 +4,8 @@ import { createReadStream } from "node:fs";
 import { stat } from "node:fs/promises";
 import { buffer } from "node:stream/consumers";
 import { throwIfAborted, waitForPromise } from "../client/abort.js";
-import { LocalError, MissingFileError, OperatorError, OversizeError } from "../client/errors.js";
-import { fetchBody, joinLocation } from "../client/http.js";
+import { ForbiddenError, LocalError, MissingFileError, OperatorError, OversizeError } from "../client/errors.js";
+import { fetchBody, type HttpRequest, isUrl, joinLocation } from "../client/http.js";
 import { findMirrorPart } from "../client/mirror.js";
 import { check, checkRange, type Header, headerSchema, type Network, VerificationError, verifyHeader } from "../protocol/index.js";
 import { parseCanonicalJson, readCanonicalJson } from "./canonical-json.js";
@@ -14,19 +14,15 @@ import { findFile } from "./files.js";
 import { type Manifest, readManifest } from "./manifest.js";
 import type { TranscriptCopy } from "./scratch.js";
 
-const MAX_DOCUMENT_SIZE = 65_536;
+export const MAX_DOCUMENT_SIZE = 65_536;
 export const MAX_NETWORK_FILE_SIZE = 16 << 20;
 /** A transcript has at most this many bytes for each input and operator, plus MAX_OVERHEAD_SIZE. */
 const MAX_ROW_SIZE = 2 ** 10;
 const MAX_OVERHEAD_SIZE = 2 ** 31;
 
-export function isUrl(location: string): boolean {
-  return /^https?:\/\//i.test(location);
-}
-
-/** Reports whether the source says that it has no such file. */
+/** Reports whether the source can have answered for a file that does not exist. */
 export function isMissingFile(error: unknown): boolean {
-  return error instanceof MissingFileError || (error instanceof OperatorError && error.code === "not_found");
+  return error instanceof MissingFileError || error instanceof ForbiddenError || (error instanceof OperatorError && error.code === "not_found");
 }
 
 /** Gives the read of a path the errors of a request. The signal ends it even on a stalled file system. */
@@ -40,7 +36,7 @@ async function waitForRead<T>(read: Promise<T>, signal: AbortSignal): Promise<T>
 
 /** Returns the bytes at a URL or a path. */
 export async function readContent(location: string, maxSize: number, signal: AbortSignal): Promise<Uint8Array> {
-  const bytes = isUrl(location) ? await fetchBody(location, { signal, maxSize }) : await waitForRead(buffer(createReadStream(location, { end: maxSize })), signal);
+  const bytes = isUrl(location) ? await fetchBody(location, { signal, maxSize, isMirror: true }) : await waitForRead(buffer(createReadStream(location, { end: maxSize })), signal);
   check(bytes.length <= maxSize, `the size is above the limit of ${maxSize} bytes`);
   return bytes;
 }
@@ -82,16 +78,19 @@ async function streamLocalFile(path: string, maxSize: number, writeChunk: (chunk
   for await (const chunk of createReadStream(path, { end: maxSize, signal })) writeChunk(chunk);
 }
 
+type FileRequest = HttpRequest & { maxSize: number };
+
 /** Passes the bytes at a URL or a path to `writeChunk`. */
-async function streamContent(location: string, maxSize: number, writeChunk: (chunk: Uint8Array) => void, signal: AbortSignal): Promise<void> {
-  await (isUrl(location) ? fetchBody(location, { signal, maxSize, writeChunk }) : waitForRead(streamLocalFile(location, maxSize, writeChunk, signal), signal));
+async function streamContent(location: string, request: FileRequest, writeChunk: (chunk: Uint8Array) => void): Promise<void> {
+  const { maxSize, signal } = request;
+  await (isUrl(location) ? fetchBody(location, { ...request, writeChunk }) : waitForRead(streamLocalFile(location, maxSize, writeChunk, signal), signal));
 }
 
 /** The copy of a file above `maxSize` is one byte too long, so that the verifier gives it the verdict of the original. */
-function copyFile(location: string, name: string, copy: TranscriptCopy, maxSize: number, signal: AbortSignal): Promise<void> {
-  return copy.addFile(name, (writeChunk) => streamContent(joinLocation(location, name), maxSize, writeChunk, signal).then(() => undefined, (error: unknown) => {
+export function copyFile(location: string, name: string, copy: TranscriptCopy, request: FileRequest): Promise<void> {
+  return copy.addFile(name, (writeChunk) => streamContent(joinLocation(location, name), request, writeChunk).then(() => undefined, (error: unknown) => {
     if (!(error instanceof OversizeError)) throw error;
-    return maxSize + 1;
+    return request.maxSize + 1;
   }));
 }
 
@@ -103,12 +102,12 @@ function getMaxTranscriptSize(network: Network, inputCount: number): number {
 export async function downloadTranscript(
   network: Network, url: string, inputCount: number, copy: TranscriptCopy, signal: AbortSignal, checkOffer?: (manifest: Manifest) => void,
 ): Promise<void> {
-  await copyFile(url, "manifest.json", copy, MAX_DOCUMENT_SIZE, signal);
+  await copyFile(url, "manifest.json", copy, { signal, maxSize: MAX_DOCUMENT_SIZE });
   const manifest = await readManifest(network, copy.files); // It refuses a file name that could leave the directory.
   const totalSize = manifest.files.reduce((sum, { size }) => sum + size, 0);
   await runCheck({ class: "manifest" }, () => checkRange("the size of the transcript", totalSize, 0, getMaxTranscriptSize(network, inputCount)));
   checkOffer?.(manifest);
-  for (const { name, size } of manifest.files) await copyFile(url, name, copy, size, signal);
+  for (const { name, size } of manifest.files) await copyFile(url, name, copy, { signal, maxSize: size });
 }
 
 /** Returns undefined unless `copy` has a valid header. */
@@ -121,10 +120,15 @@ function findCopiedHeader(network: Network, { files }: TranscriptCopy): Header |
   }
 }
 
+/** Returns the size limit of the transcript whose header is in `copy`. */
+export function getMaxCopySize(network: Network, copy: TranscriptCopy): number {
+  return getMaxTranscriptSize(network, findCopiedHeader(network, copy)?.input_count ?? 0);
+}
+
 /** Adds the transcript in a directory or under a URL to `copy`, where nobody else changes it. The verifier reports a file that is missing, or too large to download. */
 export async function copyTranscript(network: Network, location: string, copy: TranscriptCopy, signal: AbortSignal): Promise<void> {
   const copyIfPresent = (name: string, maxSize: number): Promise<boolean> =>
-    copyFile(location, name, copy, maxSize, signal).then(() => true, (error: unknown) => {
+    copyFile(location, name, copy, { signal, maxSize, isMirror: true }).then(() => true, (error: unknown) => {
       if (!(error instanceof MissingFileError)) throw error;
       return false;
     });
@@ -136,7 +140,7 @@ export async function copyTranscript(network: Network, location: string, copy: T
   // The first copy has the limit of a header, which a false manifest can exceed.
   const listedHeaderSize = manifest.files.find(({ name }) => name === "header.json")?.size ?? 0;
   const header = findCopiedHeader(network, copy);
-  let remainingSize = isUrl(location) ? getMaxTranscriptSize(network, header?.input_count ?? 0) : Infinity;
+  let remainingSize = isUrl(location) ? getMaxCopySize(network, copy) : Infinity;
   // The verifier refuses an invalid header before it reads any file but records.json.
   const isNeeded = (name: string): boolean => (name === "header.json" ? listedHeaderSize > MAX_DOCUMENT_SIZE : header !== undefined || name === "records.json");
   for (const { name, size } of manifest.files.filter(({ name }) => isNeeded(name)).sort((a, b) => a.size - b.size)) {

@@ -2,7 +2,7 @@
 
 import { statSync } from "node:fs";
 import { parseArgs } from "node:util";
-import { isUrl } from "./download.js";
+import { isUrl } from "../client/http.js";
 
 export const USAGE = `Usage: petrel-verify --network FILE (--round N | --from A | --follow | --transcript DIR)
 

@@ -63,7 +63,7 @@ function findEntry(manifest: Manifest, name: string): Manifest["files"][number] 
   return entry;
 }
 
-function verifyContent(directory: FileSource, { name, size, hash }: Manifest["files"][number]): ListedFile {
+export function verifyContent(directory: FileSource, { name, size, hash }: Manifest["files"][number]): ListedFile {
   const file = findFile(directory, name);
   checkFileSize(file, size);
   checkEqual(`the content hash of ${name}`, hashFile(file), hash);

@@ -43,7 +43,7 @@ function classifyFailure(error: Error): object | undefined {
 export function reportFailure(error: Error, round: number | undefined): Report & { exitCode: number } {
   const failure = classifyFailure(error);
   if (!failure) {
-    const message = redactKeys(error.message).replace(/:\/\/[^/\s]*@/g, "://[redacted]@"); // These errors repeat arguments.
+    const message = redactKeys(error.message).replace(/:\/\/[^/\s]*@/g, "://[redacted]@").replace(/(:\/\/[^\s?]*\?)\S+/g, "$1[redacted]"); // These errors repeat arguments.
     return { exitCode: 2, result: { valid: false, class: "usage", message }, text: `petrel-verify: ${message}` };
   }
   const details = { ...failure, ...(round !== undefined && { round }) };

@@ -14,6 +14,7 @@ import { AuditError, createPrunedError } from "./audit-error.js";
 import { copyTranscript, downloadTranscript, locateNetworkInMirror } from "./download.js";
 import type { FileSource } from "./files.js";
 import type { Manifest } from "./manifest.js";
+import { completeFromReplicas, isExplainedByReplicas } from "./replicas.js";
 import { TranscriptCopy } from "./scratch.js";
 import { TranscriptError, UnknownMarkerError } from "./failure.js";
 import { type VerifiedRound, type VerifyOptions, verifyTranscript } from "./transcript.js";
@@ -111,10 +112,15 @@ export async function verifyLocation(
   network: Network, location: string, { onDownloaded, onVerified, ...options }: LocationOptions, signal: AbortSignal,
 ): Promise<VerifiedRound> {
   const copy = new TranscriptCopy();
-  try {
-    await copyTranscript(network, location, copy, signal);
+  const verifyCopy = (): Promise<VerifiedRound> => {
     onDownloaded?.();
-    const verified = await verifyTranscript(network, copy.files, { ...options, signal });
+    return verifyTranscript(network, copy.files, { ...options, signal });
+  };
+  try {
+    const verified = await copyTranscript(network, location, copy, signal).then(verifyCopy).catch(async (error: unknown) => {
+      if (!(await isExplainedByReplicas(error, location, signal))) throw error;
+      return completeFromReplicas(network, location, copy, signal).then(verifyCopy);
+    });
     onVerified?.(copy.files);
     return verified;
   } finally {
