@@ -210,12 +210,14 @@ func TestBrokenRecordNamesItsPromise(t *testing.T) {
 func TestResponsesAreVerified(t *testing.T) {
 	r := newValidRecord()
 	n, h := r.network, *r.rounds[1].header
-	verifyReceipt := func(id submissionID, index int, signers ...int) error {
+	verifyAcks := func(n *network, slot int, id submissionID, index int, signers ...int) error {
 		signed := receipt{ID: firstID, Round: 1, Index: index, Path: []hash{hashNode(hash{1}, hash{2})}}
 		signed.Batch.Label, signed.Batch.Count, signed.Batch.Root = 1, 3, computeRoot([]hash{{1}, {2}, hashLeaf(firstID[:])})
-		signed.Signatures = signStatement(ackStatement, 1, 0, hashMessage("batch", 1, 0, 0, 0, hash{}, 3, signed.Batch.Root, hash{}), signers...)
+		signed.Signatures = signStatement(ackStatement, 1, slot, hashMessage("batch", 1, 0, 0, 0, hash{}, 3, signed.Batch.Root, hash{}), signers...)
 		return n.verifyReceipt(signed, id)
 	}
+	verifyReceipt := func(id submissionID, index int, signers ...int) error { return verifyAcks(n, 0, id, index, signers...) }
+	supermajority := &network{Threshold: 3, Operators: n.Operators}
 	verifyMix := func(sliceEnd int, shareSigners []int, decryptedPosition int, isLinked bool, shufflers ...int) error {
 		var records transcriptRecords
 		var stageID hash
@@ -253,6 +255,10 @@ func TestResponsesAreVerified(t *testing.T) {
 		err     error
 	}{
 		{"P1 receipt", true, verifyReceipt(firstID, 2, 1, 3)},
+		{"P1 receipt with slot 1", false, verifyAcks(n, 1, firstID, 2, 1, 3)},
+		{"P1 supermajority receipt", true, verifyAcks(supermajority, 0, firstID, 2, 1, 2, 3)},
+		{"P1 supermajority receipt with slot 1", true, verifyAcks(supermajority, 1, firstID, 2, 1, 2, 3)},
+		{"P1 supermajority receipt of a majority", false, verifyAcks(supermajority, 0, firstID, 2, 1, 3)},
 		{"P1 receipt for another ID", false, verifyReceipt(carriedID, 2, 1, 3)},
 		{"P1 receipt with a wrong index", false, verifyReceipt(firstID, 1, 1, 3)},
 		{"P1 receipt without a quorum", false, verifyReceipt(firstID, 2, 1)},

@@ -49,8 +49,10 @@ type cluster struct {
 	batchCount        uint64
 }
 
-func newCluster(t testing.TB) *cluster {
-	c := &cluster{t: t, network: getTestNetwork(), nodes: make([]*node, testOperatorCount+1)}
+func newCluster(t testing.TB) *cluster { return newClusterOfNetwork(t, getTestNetwork()) }
+
+func newClusterOfNetwork(t testing.TB, network *testnet.Network) *cluster {
+	c := &cluster{t: t, network: network, nodes: make([]*node, testOperatorCount+1)}
 	c.healNetwork()
 	for operator := 1; operator <= testOperatorCount; operator++ {
 		c.nodes[operator] = &node{disk: map[string][]byte{}}

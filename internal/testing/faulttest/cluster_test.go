@@ -18,12 +18,16 @@ const operatorsPerCore = 4
 
 // operatorSlots limits the operators of all running clusters. A cluster that lacks
 // CPU time falls behind its cutoffs, and then has more rounds to publish.
-var operatorSlots = semaphore.NewWeighted(int64(max(OperatorCount, operatorsPerCore*runtime.GOMAXPROCS(0))))
+var (
+	slotCount     = max(OperatorCount, operatorsPerCore*runtime.GOMAXPROCS(0))
+	operatorSlots = semaphore.NewWeighted(int64(slotCount))
+)
 
 // acquireSlots waits for operatorCount slots, and holds them until t ends. Under -short,
 // it skips the tests outside the sample.
 func acquireSlots(t *testing.T, operatorCount int) {
 	clustertest.SkipUnlessSampled(t)
+	operatorCount = min(operatorCount, slotCount) // A larger cluster runs alone.
 	if err := operatorSlots.Acquire(t.Context(), int64(operatorCount)); err != nil {
 		t.Fatal(err)
 	}
