@@ -51,6 +51,7 @@ type sample struct {
 	isLimited bool
 	// needsHeadroom says that a lost packet costs more than unused capacity.
 	needsHeadroom bool
+	isStolen      bool  // The host takes over maxMeasurableSteal of the CPU time.
 	backlogSize   int64 // Unacknowledged by all peers, if each had the backlog that most have.
 }
 
@@ -85,7 +86,8 @@ func (e *capacityEstimator) addSample(next sample) float64 {
 		if start := next.time.Add(-next.queueDelay); e.busySince.IsZero() || start.Before(e.busySince) {
 			e.busySince = start
 		}
-		if rate, isKnown := e.measureRate(e.busySince); isKnown {
+		// Loss that the host does not explain still shows a slower link.
+		if rate, isKnown := e.measureRate(e.busySince); isKnown && (!next.isStolen || next.lossFraction > 0) {
 			if next.lossFraction > 0 && rate*minDowngradeFactor < e.capacity {
 				e.busyRates, e.isDraining = nil, true
 			}

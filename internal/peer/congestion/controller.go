@@ -64,6 +64,7 @@ type Controller struct {
 	capacity      *capacityEstimator
 	peerLimits    []peerLimit // By peer.
 	lossMeters    []lossMeter // By peer.
+	steal         stealMeter
 	rates         Rates
 
 	deliveredSize                  int64 // Acknowledged by peers, or admitted for clients.
@@ -93,6 +94,7 @@ func (c *Controller) GetRates() Rates { return c.rates }
 
 // AddSample updates the rates. It expects a call every SampleInterval.
 func (c *Controller) AddSample(now time.Time, measurement Measurement, demand Demand) {
+	c.steal.addSample(measurement.StolenTime)
 	paths := map[int]pathState{}
 	for peer, delivery := range measurement.Deliveries {
 		path := c.lossMeters[peer].addSample(delivery, measurement.Delays[peer].Outgoing)
@@ -105,6 +107,11 @@ func (c *Controller) AddSample(now time.Time, measurement Measurement, demand De
 		backlogSize:  findSharedValue(c, measurement, paths, func(p pathState) int64 { return p.backlogSize }),
 	}
 	own.backlogSize *= int64(len(paths))
+	own.discountSteal(c.steal.average)
+	for peer, path := range paths {
+		path.discountSteal(c.steal.average + float64(measurement.Reports[peer].StolenPercent)/100)
+		paths[peer] = path
+	}
 	quorumCapacity := float64(findSharedValue(c, measurement, measurement.Reports, func(r Report) uint64 { return r.Capacity }))
 
 	c.updateIncomingRates(measurement)
@@ -129,6 +136,7 @@ func (c *Controller) updateTotalRate(now time.Time, measurement Measurement, dem
 	rate := c.capacity.addSample(sample{
 		time: now, deliveredSize: c.deliveredSize, queueDelay: own.delay, lossFraction: own.lossFraction,
 		isLimited: demand.IsLimited, needsHeadroom: c.rates.NeedsHeadroom, backlogSize: own.backlogSize,
+		isStolen: c.steal.peak > maxMeasurableSteal,
 	})
 	c.rates.Total = rate - min(c.replyRate, maxReplyShare*rate)
 }
@@ -163,7 +171,7 @@ func (c *Controller) updateSpareCapacity() {
 	// replyRate estimates the rate of the requests, which are about as large.
 	capacity := min(c.capacity.capacity, InitialCapacity)
 	c.rates.Available = max(maxAvailableShare*capacity-c.replyRate-c.receivedBatchRate, minAvailableShare*capacity)
-	c.rates.Report = Report{uint64(c.capacity.capacity), max(uint64(c.peakReceivedRate), 1)}
+	c.rates.Report = Report{uint64(c.capacity.capacity), max(uint64(c.peakReceivedRate), 1), uint8(100 * c.steal.average)}
 }
 
 // GetTransferTime returns how long size bytes take at rate.

@@ -28,9 +28,9 @@ func (c *testController) addMeasurement(measurement Measurement) {
 
 // newReports returns the reports of slowPeer, and of others whose links have capacity.
 func newReports(capacity, receivedRate float64) map[int]Report {
-	reports := map[int]Report{slowPeer: {uint64(receivedRate), uint64(receivedRate)}}
+	reports := map[int]Report{slowPeer: {Capacity: uint64(receivedRate), ReceivedRate: uint64(receivedRate)}}
 	for peer := 2; peer < slowPeer; peer++ {
-		reports[peer] = Report{uint64(capacity), 1}
+		reports[peer] = Report{Capacity: uint64(capacity), ReceivedRate: 1}
 	}
 	return reports
 }

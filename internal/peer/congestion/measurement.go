@@ -1,10 +1,14 @@
 package congestion
 
+import "time"
+
 // Report is what an operator tells its peers about its link, in bytes a second. Only the
 // receiver can tell a slow link from a fast one that other senders fill.
 type Report struct {
 	Capacity     uint64 // Of the outgoing link.
 	ReceivedRate uint64 // The recent peak, from all peers together. It is at least 1.
+	// StolenPercent is the part of the operator's CPU time that its host has recently taken.
+	StolenPercent uint8
 }
 
 // Measurement is what the transport knows about the link.
@@ -19,6 +23,8 @@ type Measurement struct {
 	Reports    map[int]Report
 	// DisconnectedCount counts the peers that are known to be faulty because they cannot be reached.
 	DisconnectedCount int
+	// StolenTime is how long the host has suspended an average core since the last measurement.
+	StolenTime time.Duration `json:",omitempty"`
 }
 
 // Delivery describes all connections to one peer. Sizes are in bytes.

@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"net/http"
@@ -8,6 +9,7 @@ import (
 
 	"petrel.example/petrel/internal/peer/congestion"
 	"petrel.example/petrel/internal/peer/link"
+	"petrel.example/petrel/internal/platform/machineusage"
 )
 
 const (
@@ -33,6 +35,7 @@ type clockReply struct {
 type linkMeter struct {
 	trafficSize, receivedSize uint64
 	activeAt, idleReadingAt   time.Time
+	stolenTime                time.Duration
 }
 
 func (t *Transport) measureLink() (measurement congestion.Measurement) {
@@ -81,6 +84,8 @@ func (t *Transport) measureLink() (measurement congestion.Measurement) {
 		t.meter.activeAt = time.Now()
 	}
 	t.meter.trafficSize = trafficSize
+	stolenTime := machineusage.MeasureStolenTime()
+	measurement.StolenTime, t.meter.stolenTime = stolenTime-cmp.Or(t.meter.stolenTime, stolenTime), stolenTime
 	isIdleReadingDue := time.Since(t.meter.idleReadingAt) >= idleClockInterval
 	if isIdleReadingDue {
 		t.meter.idleReadingAt = time.Now()

@@ -56,6 +56,12 @@ func MeasureProcess() (cpuTime time.Duration, peakRSSBytes uint64) {
 	return time.Duration(resources.Utime.Nano() + resources.Stime.Nano()), peakRSSBytes
 }
 
+// MeasureStolenTime returns how long the host has suspended an average core of the process since the machine started.
+func MeasureStolenTime() time.Duration {
+	_, stolenSeconds := measureCores()
+	return time.Duration(stolenSeconds * float64(time.Second))
+}
+
 var listAllowedCores = sync.OnceValue(func() []uint64 {
 	process, _ := procfs.Self()
 	status, _ := process.NewStatus()
