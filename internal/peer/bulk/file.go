@@ -169,8 +169,8 @@ func (f *File) WriteAt(data []byte, offset int64) (count int, err error) {
 	return count, nil
 }
 
-// findMissingPosition returns the position of the first owned byte that is not held, or the owned size.
-func (f *File) findMissingPosition() int64 {
+// GetPrefixSize returns the number of owned bytes before the first that is not held.
+func (f *File) GetPrefixSize() int64 {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	var end int64
@@ -187,7 +187,7 @@ func (f *File) findMissingPosition() int64 {
 // Write is WriteAt for the owned bytes from the first missing one on. It skips the gaps between the extents.
 // Calls must not be concurrent.
 func (f *File) Write(data []byte) (count int, err error) {
-	position := f.findMissingPosition()
+	position := f.GetPrefixSize()
 	if end := position + int64(len(data)); end > f.packing.GetSize() {
 		return 0, fmt.Errorf("bulk: a write up to byte %d exceeds the file's %d bytes", end, f.packing.GetSize())
 	}

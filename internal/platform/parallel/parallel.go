@@ -40,7 +40,10 @@ func For(ctx context.Context, taskCount int, run func(worker, index int) error) 
 		if worker == 0 {
 			defer close(firstWorkerEnded)
 		}
-		for worker == 0 || getWorkerLimit == nil || worker < getWorkerLimit() {
+		for {
+			if worker > 0 && getWorkerLimit != nil {
+				waitForWorkerLimit(worker, getWorkerLimit, firstWorkerEnded)
+			}
 			if niceness >= BackgroundNiceness && int(nextIndex.Load()) < taskCount {
 				waitWhileServing(worker, firstWorkerEnded)
 			}

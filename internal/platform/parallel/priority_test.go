@@ -3,6 +3,7 @@ package parallel
 import (
 	"fmt"
 	"runtime"
+	"sync"
 	"sync/atomic"
 	"testing"
 )
@@ -21,5 +22,28 @@ func TestWorkerLimitLeavesNoTaskOut(t *testing.T) {
 		if err != nil || runCount.Load() != taskCount {
 			t.Errorf("limit %d: error %v after %d of %d tasks", limit, err, runCount.Load(), taskCount)
 		}
+	}
+}
+
+func TestPausedWorkerResumesWhenTheLimitRises(t *testing.T) {
+	if CountWorkers(2) < 2 {
+		t.Skip("needs two cores")
+	}
+	var limit, callCount atomic.Int64
+	getLimit := func() int {
+		if callCount.Add(1) > 2 {
+			limit.Store(2)
+		}
+		return int(limit.Load())
+	}
+	var bothRunning sync.WaitGroup
+	bothRunning.Add(2)
+	err := For(WithWorkerLimit(t.Context(), getLimit), 2, func(int, int) error {
+		bothRunning.Done()
+		bothRunning.Wait()
+		return nil
+	})
+	if err != nil || callCount.Load() < 3 {
+		t.Errorf("error %v after %d calls of getLimit, expected at least 3", err, callCount.Load())
 	}
 }

@@ -55,21 +55,25 @@ func (r *round) openInput(spec job.OpenInput) work {
 }
 
 func (t rangeTask) writeInput(ctx context.Context, request listRequest) (pool.Empty, error) {
-	niceness := 0
-	if t.part.CountRows(t.part.Index) > elgamal.MaxCachedRowCount { // The cascade's first column then arrives during this task.
-		niceness = backgroundNiceness
-	}
 	output := t.openFile(request.Output)
+	t.mutex.Lock()
+	isFirstShuffler := t.shuffledFile == output.Name
+	t.mutex.Unlock()
+	ctx = parallel.WithNiceness(ctx, 0)
+	// In a large range, the cascade's first column arrives during this task.
+	if !isFirstShuffler && t.part.CountRows(t.part.Index) > elgamal.MaxCachedRowCount {
+		ctx = t.withLowPriority(ctx, backgroundNiceness)
+	}
 	list, err := t.FindInputList(request.List)
 	if err == nil {
-		err = list.WriteColumns(parallel.WithNiceness(ctx, niceness), output.File)
+		err = list.WriteColumns(ctx, output.File)
 	}
 	if err != nil {
 		return pool.Empty{}, err
 	}
 	// The sum is optional. Without it, the verifier reads all columns of the input list.
 	t.goroutines.Go(func() {
-		if sum, err := list.TakeSum(parallel.WithNiceness(t.ctx, backgroundNiceness)); err == nil {
+		if sum, err := list.TakeSum(t.withLowPriority(t.ctx, backgroundNiceness)); err == nil {
 			output.inputSum.Store(sum)
 		}
 	})
@@ -101,7 +105,7 @@ func (t rangeTask) writeSubmissions(ctx context.Context, request listRequest) (p
 	}
 	output := t.openFile(request.Output)
 	output.EnableEviction(bulk.HashReader)
-	return pool.Empty{}, list.WriteSubmissions(parallel.WithNiceness(ctx, backgroundNiceness), output.File)
+	return pool.Empty{}, list.WriteSubmissions(t.withLowPriority(ctx, backgroundNiceness), output.File)
 }
 
 // findHint returns nil unless this range of hint is complete, and the sum of the input list first is ready.

@@ -59,7 +59,7 @@ func (w *Worker) precomputeRange(ctx context.Context, request precomputeRequest)
 	if rowCount == 0 {
 		return pool.Empty{}, nil
 	}
-	ctx = parallel.WithNiceness(ctx, backgroundNiceness)
+	ctx = w.withLowPriority(ctx, backgroundNiceness)
 	// A loop of one task moves the serial work to a background thread.
 	return pool.Empty{}, parallel.For(ctx, 1, func(int, int) error {
 		w.pads.Grow(ctx, part)

@@ -4,7 +4,6 @@ import (
 	"context"
 
 	"petrel.example/petrel/internal/machine/cascade/job"
-	"petrel.example/petrel/internal/platform/parallel"
 	"petrel.example/petrel/internal/pool"
 )
 
@@ -41,7 +40,7 @@ func (t rangeTask) preloadFile(ctx context.Context, version fileVersion) (_ pool
 	}
 	// A list is decoded while it arrives.
 	if err = file.WaitForSize(ctx, file.Extents[0].Start+1); err == nil {
-		preload(parallel.WithNiceness(ctx, backgroundNiceness))
+		preload(t.withLowPriority(ctx, backgroundNiceness))
 	}
 	return pool.Empty{}, err
 }

@@ -142,7 +142,7 @@ type routedRun struct {
 }
 
 func (t rangeTask) routePayloads(ctx context.Context, request routeRequest) (pool.Empty, error) {
-	ctx = parallel.WithNiceness(ctx, verifierNiceness)
+	ctx = t.withLowPriority(ctx, verifierNiceness)
 	file := t.openFile(request.Plaintexts)
 	run := outputsort.NewRun(file.countPlaintextRows())
 	err := file.extractPayloads(ctx, file.countPlaintextRows(), run.GetTarget)

@@ -11,7 +11,6 @@ import (
 	"petrel.example/petrel/internal/crypto/shuffle"
 	"petrel.example/petrel/internal/machine/cascade/job"
 	"petrel.example/petrel/internal/peer/bulk"
-	"petrel.example/petrel/internal/platform/parallel"
 	"petrel.example/petrel/internal/pool"
 )
 
@@ -75,6 +74,7 @@ func (t rangeTask) shuffleList(ctx context.Context, request shuffleRequest) (poo
 	if err != nil {
 		return pool.Empty{}, err
 	}
+	defer t.addPipelineStage(output, input)()
 	t.goroutines.Go(func() { t.precomputeSecrets(shuffler, input.Name) })
 	err = shuffler.ShuffleColumns(ctx, columns, func(column int, rows []byte) error {
 		writer := output.writer
@@ -89,7 +89,7 @@ func (t rangeTask) shuffleList(ctx context.Context, request shuffleRequest) (poo
 		return pool.Empty{}, rejectInvalidList(err, input.Name)
 	}
 	t.shuffler = shuffler
-	t.goroutines.Go(func() { shuffler.Precompute(parallel.WithNiceness(t.ctx, backgroundNiceness)) })
+	t.goroutines.Go(func() { shuffler.Precompute(t.withLowPriority(t.ctx, backgroundNiceness)) })
 	return pool.Empty{}, nil
 }
 
@@ -109,7 +109,7 @@ func (t rangeTask) precomputeSecrets(shuffler *shuffle.Shuffler, input job.File)
 		shuffler.PrecomputePads(ctx)
 	}
 	if input.Operator == 0 || !t.hasFullCache(t.part.CountRows(t.part.Index)) {
-		ctx = parallel.WithNiceness(ctx, backgroundNiceness)
+		ctx = t.withLowPriority(ctx, backgroundNiceness)
 	}
 	shuffler.Precompute(ctx)
 }

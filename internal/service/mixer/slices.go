@@ -36,18 +36,21 @@ func (t rangeTask) combineSlice(ctx context.Context, request combineRequest) (po
 	ctx = parallel.WithNiceness(ctx, combinerNiceness)
 	list, slice := t.openSlice(request.Rows)
 	shares := make([]decrypt.Share, len(request.Shares))
+	inputs, output := make([]*workFile, len(request.Shares)), t.openFile(request.Output)
 	for i, version := range request.Shares {
 		operator := version.Name.Operator
+		inputs[i] = t.openFile(version)
 		shares[i] = decrypt.Share{
 			Operator:    operator,
-			Data:        t.openFile(version).NewReader(ctx),
+			Data:        inputs[i].NewReader(ctx),
 			SkipsProofs: request.SkipsProofs || operator == request.Output.Name.Operator,
 		}
 		if version.Name.Kind == job.EncryptedShareFile {
 			shares[i].Data = request.Keys[operator].NewReader(shares[i].Data)
 		}
 	}
-	err := t.Committee.CombineSlice(ctx, slice, list.columns, shares, t.openFile(request.Output).writer)
+	defer t.addPipelineStage(output, inputs...)()
+	err := t.Committee.CombineSlice(ctx, slice, list.columns, shares, output.writer)
 	return pool.Empty{}, rejectInvalidSlice(err, request.Output.Name)
 }
 
@@ -114,7 +117,7 @@ func (t rangeTask) computeCheckRow(ctx context.Context, request checkRowRequest)
 	list, slice := t.openSlice(request.Rows)
 	plaintexts := t.openFile(request.Plaintexts)
 	// A sum takes one of the process's few buffers once its last row can be read, and must then never wait for a peer.
-	ctx, reader := parallel.WithNiceness(ctx, verifierNiceness), plaintexts.NewPrefixReader(ctx)
+	ctx, reader := t.withLowPriority(ctx, verifierNiceness), plaintexts.NewPrefixReader(ctx)
 	row, err := decrypt.ComputeCheckRow(ctx, slice, list.columns, reader, request.PlaintextHash)
 	if err != nil {
 		return encoding, rejectInvalidSlice(err, plaintexts.Name)

@@ -7,7 +7,6 @@ import (
 	"petrel.example/petrel/internal/crypto/shuffle"
 	"petrel.example/petrel/internal/machine/cascade/gate"
 	"petrel.example/petrel/internal/machine/cascade/job"
-	"petrel.example/petrel/internal/platform/parallel"
 	"petrel.example/petrel/internal/pool"
 	"petrel.example/petrel/internal/roundrecord"
 	"petrel.example/petrel/protocol"
@@ -126,12 +125,12 @@ func (t rangeTask) verifyStage(ctx context.Context, request stageRequest) (pool.
 		stage.InputPoints, stage.OutputPoints = t.proof.InputPoints, t.proof.OutputPoints
 	}
 	t.mutex.Unlock()
-	err := t.openVerifier(request.Verifier).AddStage(parallel.WithNiceness(ctx, verifierNiceness), stage)
+	err := t.openVerifier(request.Verifier).AddStage(t.withLowPriority(ctx, verifierNiceness), stage)
 	return pool.Empty{}, rejectInvalidStage(err)
 }
 
 func (t rangeTask) finishVerifier(ctx context.Context, request chainRequest) (pool.Empty, error) {
-	err := t.openVerifier(request).Finish(parallel.WithNiceness(ctx, verifierNiceness))
+	err := t.openVerifier(request).Finish(t.withLowPriority(ctx, verifierNiceness))
 	if err == nil {
 		t.goroutines.Go(t.releaseVerifiedColumns)
 	}

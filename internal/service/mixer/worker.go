@@ -26,15 +26,6 @@ import (
 // fileRetention is how long a published round's files are still served to slower peers.
 const fileRetention = 30 * time.Second
 
-// Arithmetic yields to receipts and transfers. Work that is done ahead of its use
-// also yields to the work that peers are waiting for.
-const (
-	combinerNiceness   = 1 // For a slice, and a share that delays one. Every peer needs them.
-	criticalNiceness   = 3
-	verifierNiceness   = 7 // For a chain or a check row. The peers need only a quorum of those results.
-	backgroundNiceness = parallel.BackgroundNiceness
-)
-
 const discardMethod pool.Method[uint64, pool.Empty] = "mixer.discard"
 
 // WorkerConfig holds the dependencies of a Worker. All fields but WrapOutput and MaxCachedRowCount are required.
@@ -64,6 +55,8 @@ type Worker struct {
 	pads       *shuffle.Pool
 	goroutines sync.WaitGroup
 	fetches    sync.Map // From pool.JobID to *runningFetch.
+	// pipelineStages has the *pipelineStage of each running shuffle and combination as a key.
+	pipelineStages sync.Map
 	// Tasks take the next two mutexes in a different order on each worker, so none exchanges while it holds one.
 	//
 	// backgroundMutex runs short background tasks in turn. Together, their threads
@@ -222,6 +215,6 @@ func (t rangeTask) runInBackground(ctx context.Context, input *workFile, end int
 	}
 	t.backgroundMutex.Lock()
 	defer t.backgroundMutex.Unlock()
-	compute(parallel.WithNiceness(ctx, backgroundNiceness))
+	compute(t.withLowPriority(ctx, backgroundNiceness))
 	return nil
 }
