@@ -10,9 +10,15 @@ import (
 	"golang.org/x/sync/semaphore"
 )
 
+// translatedPrefix holds the IPv4 clients of a NAT64 gateway, each in the last four bytes (RFC 6052).
+var translatedPrefix = netip.MustParsePrefix("64:ff9b::/96")
+
 // FormatClientKey returns an IPv4 address, or the /64 prefix of an IPv6 address,
 // because one host controls a whole prefix.
 func FormatClientKey(address netip.Addr) string {
+	if translatedPrefix.Contains(address) {
+		address = netip.AddrFrom4([4]byte(address.AsSlice()[12:]))
+	}
 	if address = address.Unmap(); address.Is6() {
 		return netip.PrefixFrom(address, 64).Masked().String()
 	}
