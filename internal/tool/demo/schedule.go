@@ -48,6 +48,7 @@ func estimateIntakeTime(submissionCount, operatorCount int) (time.Duration, erro
 	}
 	network := &protocol.Network{Dealings: []protocol.Dealing{dealing}}
 	network.Operators, network.Issuers = make([]protocol.Operator, 1), []protocol.PublicKey{protocol.PublicKey(issuer)}
+	network.ID = network.ComputeID() // It identifies the key.
 	wallet, payloads := client.New(network, client.Options{}), make([]protocol.Payload, min(submissionCount, sampleSize))
 
 	start := time.Now()
