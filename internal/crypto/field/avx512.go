@@ -90,9 +90,9 @@ func setWordsAVX512(z *Element, words *Words) {
 	limbs[4] = w[3].ShiftAllRight(12).AsInt64x8().And(mask)
 }
 
-func getWordsAVX512(z *Element, words *Words) {
-	limbs, w := asAVX512Limbs(z), asAVX512Words(words)
-	mask, nineteen := avx512Constants.limbMask, avx512Constants.nineteen
+// reduceLowLimbAVX512 returns the limb that, in place of limb 0, makes z congruent to its canonical value modulo 2^255.
+func reduceLowLimbAVX512(z *Element) int64x8 {
+	limbs, nineteen := asAVX512Limbs(z), avx512Constants.nineteen
 	l0, l1, l2, l3, l4 := limbs[0], limbs[1], limbs[2], limbs[3], limbs[4]
 
 	// With q = floor(z / 2^255), z - q*p is within 19*|q| of [0, 2^255). Adding
@@ -107,7 +107,24 @@ func getWordsAVX512(z *Element, words *Words) {
 		ShiftAllRight(limbBits).Add(l3).ShiftAllRight(limbBits).Add(l4).ShiftAllRight(limbBits)
 
 	// z mod p = (z + 19*q) mod 2^255.
-	l0 = l0.Add(q.Mul(nineteen))
+	return l0.Add(q.Mul(nineteen))
+}
+
+func isNegativeAVX512(z *Element) Mask {
+	var zero int64x8
+	return Mask(reduceLowLimbAVX512(z).ShiftAllLeft(63).Less(zero).ToBits())
+}
+
+func compareWordsAVX512(a, b *Words) Mask {
+	var zero archsimd.Uint64x8
+	x, y := asAVX512Words(a), asAVX512Words(b)
+	return Mask(x[0].Xor(y[0]).Or(x[1].Xor(y[1])).Or(x[2].Xor(y[2])).Or(x[3].Xor(y[3])).Equal(zero).ToBits())
+}
+
+func getWordsAVX512(z *Element, words *Words) {
+	l0 := reduceLowLimbAVX512(z)
+	limbs, w, mask := asAVX512Limbs(z), asAVX512Words(words), avx512Constants.limbMask
+	l1, l2, l3, l4 := limbs[1], limbs[2], limbs[3], limbs[4]
 	l1 = l1.Add(l0.ShiftAllRight(limbBits))
 	l2 = l2.Add(l1.ShiftAllRight(limbBits))
 	l3 = l3.Add(l2.ShiftAllRight(limbBits))

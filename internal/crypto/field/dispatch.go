@@ -52,6 +52,24 @@ func (z *Element) GetWords(words *Words) {
 	}
 }
 
+// IsNegative returns the lanes in which the canonical value of z is odd.
+func (z *Element) IsNegative() Mask {
+	if hasVectorKernels && activeKernel == kernelAVX512 {
+		return isNegativeAVX512(z)
+	}
+	var words Words
+	z.GetWords(&words)
+	return words.IsOdd()
+}
+
+// Equal returns the lanes in which w and other hold the same integer.
+func (w *Words) Equal(other *Words) Mask {
+	if hasVectorKernels && activeKernel == kernelAVX512 {
+		return compareWordsAVX512(w, other)
+	}
+	return compareWordsGeneric(w, other)
+}
+
 // Add sets z = a + b.
 func (z *Element) Add(a, b *Element) { addLanes(z, a, b) }
 

@@ -75,12 +75,11 @@ func (w *Words) PutBytes(lane int, out []byte) {
 	binary.LittleEndian.PutUint64(out[24:], w[3][lane])
 }
 
-// Equal returns the lanes in which w and other hold the same integer.
-func (w *Words) Equal(other *Words) Mask {
+func compareWordsGeneric(a, b *Words) Mask {
 	var differs Mask
 	for lane := range LaneCount {
-		difference := (w[0][lane] ^ other[0][lane]) | (w[1][lane] ^ other[1][lane]) |
-			(w[2][lane] ^ other[2][lane]) | (w[3][lane] ^ other[3][lane])
+		difference := (a[0][lane] ^ b[0][lane]) | (a[1][lane] ^ b[1][lane]) |
+			(a[2][lane] ^ b[2][lane]) | (a[3][lane] ^ b[3][lane])
 		differs |= Mask((difference|-difference)>>63) << lane
 	}
 	return ^differs
@@ -121,18 +120,14 @@ func NewConstant(decimal string) *Element {
 	return z
 }
 
+// zeroWords must not be modified.
+var zeroWords Words
+
 // IsZero returns the lanes in which z is zero.
 func (z *Element) IsZero() Mask {
-	var words, zero Words
-	z.GetWords(&words)
-	return words.Equal(&zero)
-}
-
-// IsNegative returns the lanes in which the canonical value of z is odd.
-func (z *Element) IsNegative() Mask {
 	var words Words
 	z.GetWords(&words)
-	return words.IsOdd()
+	return words.Equal(&zeroWords)
 }
 
 // Absolute sets z to whichever of a and -a is not negative.

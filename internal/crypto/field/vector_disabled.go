@@ -16,6 +16,9 @@ var (
 	clearVectorState func()
 	copyLaneVector   func(z *Element, lane int, source *Element, sourceLane int)
 
+	isNegativeAVX512   func(z *Element) Mask
+	compareWordsAVX512 func(a, b *Words) Mask
+
 	setWordsAVX512, setWordsAVX2, getWordsAVX512, getWordsAVX2 func(z *Element, words *Words)
 	addAVX512, addAVX2, subtractAVX512, subtractAVX2           func(z, a, b *Element)
 	addAndSubtractAVX512, addAndSubtractAVX2                   func(sum, difference, a, b *Element)
