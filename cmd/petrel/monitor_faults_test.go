@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"errors"
+	"fmt"
 	"net/http"
 	"os"
 	"path"
@@ -242,4 +243,27 @@ func TestMonitorFindsAForkAmongHeadersThatItCannotSave(t *testing.T) {
 	if err := auditor.Run(ctx); !errors.Is(err, errForkReported) {
 		t.Errorf("error %v, expected the report of a fork", err)
 	}
+}
+
+func TestNewMonitorVerifiesTheLatestRoundBeforeALongHistory(t *testing.T) {
+	t.Parallel()
+	const roundCount = 140
+	cluster, s := startMockNetwork(t)
+	publishEmptyRounds(cluster, roundCount)
+	cluster.SetFaults(apitest.Faults{Intercept: func(writer http.ResponseWriter, request *http.Request, honest http.Handler) {
+		round := roundCount
+		if fmt.Sscanf(request.URL.Path, "/v1/rounds/%d", &round); round < roundCount {
+			<-request.Context().Done()
+		} else {
+			honest.ServeHTTP(writer, request)
+		}
+	}})
+	runMonitorUntilVerified(t, cluster, roundCount)
+
+	cluster.SetFaults(apitest.Faults{})
+	expected := fmt.Sprint("verified ", roundCount)
+	for round := range roundCount {
+		expected += fmt.Sprint(", verified ", round+1)
+	}
+	expectEvents(t, s.runCommand("", monitorOnce).expectExit(0), expected)
 }

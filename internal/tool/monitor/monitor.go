@@ -93,6 +93,9 @@ type followedNetwork struct {
 	unsavedHeaders []protocol.SignedHeader
 	// recentAttempts have verified their rounds, whose other transcripts are still unchecked.
 	recentAttempts []*attempt
+	// latestAttempt, unless it is nil, waits to verify lastQueuedRound ahead of a catch-up.
+	latestAttempt   *attempt
+	lastQueuedRound uint64
 }
 
 // Open locks and loads options.StateDirectory, or creates it. network is the network of the
@@ -155,7 +158,8 @@ type stepFunc func(context.Context) (hasMore bool, err error)
 type networkStepFunc func(context.Context, *followedNetwork) (hasMore bool, err error)
 
 // listVerificationSteps returns the step of each loop that verifies transcripts, in the order in which a round can reach them.
-func (m *Monitor) listVerificationSteps() (steps []networkStepFunc) {
+func (m *Monitor) listVerificationSteps() []networkStepFunc {
+	steps := []networkStepFunc{m.verifyLatestRound}
 	for _, queue := range []roundQueue{newQueue, failedQueue, prunedQueue} {
 		steps = append(steps, func(ctx context.Context, n *followedNetwork) (bool, error) { return m.verifyNextRounds(ctx, n, queue) })
 	}
@@ -186,7 +190,13 @@ func (m *Monitor) catchUp(ctx context.Context) error {
 			firstErr = cmp.Or(firstErr, err)
 		}
 	}
-	finishSteps(m.pollNetworks)
+	finishSteps(func(ctx context.Context) (bool, error) {
+		hasMore, err := m.pollNetworks(ctx)
+		for _, n := range m.listNetworks() {
+			m.verifyLatestRound(ctx, n) // The catch-up reaches that round, and gives the result.
+		}
+		return hasMore, err
+	})
 	for _, n := range m.listNetworks() {
 		for _, verifyNetwork := range m.listVerificationSteps() {
 			finishSteps(func(ctx context.Context) (bool, error) { return verifyNetwork(ctx, n) })

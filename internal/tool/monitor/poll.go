@@ -81,8 +81,12 @@ func (m *Monitor) pollNetwork(ctx context.Context, n *followedNetwork) (hasMore 
 	if err := m.compareHeaders(n, headers); isFork(err) {
 		return false, err
 	}
+	var queueErr error
+	if len(headers) > 0 {
+		queueErr = m.queueLatestRound(n, slices.MaxFunc(headers, compareRounds))
+	}
 	hasMore, err = m.extendChain(ctx, n, headers)
-	if err = errors.Join(err, m.compareHeaders(n, headers)); isFork(err) {
+	if err = errors.Join(queueErr, err, m.compareHeaders(n, headers)); isFork(err) {
 		return false, err
 	}
 	n.keepUnsavedHeaders(headers)

@@ -94,7 +94,9 @@ func (m *Monitor) planAttempts(n *followedNetwork, queue roundQueue) (attempts [
 		attempts = append(attempts, &attempt{round: round, queue: queue, failure: n.FailedRounds[round],
 			isDeferred: queue == newQueue && n.hasAllHeaders() && n.hasBeenPolled && n.reachableCount < n.client.Network().Quorum()})
 	}
-	if queue == newQueue {
+	if queue == newQueue && n.shouldPauseCatchUp(m.options) {
+		return nil, false, nil
+	} else if queue == newQueue {
 		for round := n.NextRound; round < min(n.NextHeader, n.NextRound+maxNewRoundCount) && err == nil; round++ {
 			if err = n.client.Configuration().CheckMarkers(round); err == nil {
 				addAttempt(round)
