@@ -96,7 +96,11 @@ func (c *transcriptCheck) readDecidedIDs() ([]protocol.SubmissionID, error) {
 func (c *transcriptCheck) checkLanes(headers map[roundrecord.Tip]protocol.BatchHeader) error {
 	location := c.locateStage(StageInputs)
 	isReached := map[roundrecord.Tip]bool{}
-	for _, tip := range c.records.Decision.Value.CandidateTips(c.records.PreviousDecision) {
+	tips := c.records.Decision.Value.CandidateTips(c.records.PreviousDecision)
+	if c.header.IsKeyLost {
+		tips = nil // The batches may be lost with the shares.
+	}
+	for _, tip := range tips {
 		for !isReached[tip] {
 			header, isPresent := headers[tip]
 			if !isPresent {

@@ -139,7 +139,12 @@ func (c *transcriptCases) addJointKeyCases(first, lastOfFirstKey *testnet.Transc
 func (c *transcriptCases) addLostKeyCases(previous *testnet.Transcript) {
 	batch := c.createBatch(previous.Header.Round+1, 2)
 	lost := c.network.NewTranscript(testnet.RoundPlan{Previous: previous, Batches: []testnet.Batch{batch}, IsKeyLost: true})
-	c.addEmptyCases("lost key", lost)
+	c.addSizedCase("lost key: empty", lost, 0)
+	c.addWholeCase("lost key: published", replaceInputs(lost.Clone(), c.sortSubmissions(batch.Submissions)),
+		expectFailure(verify.ClassInputSet), "the decision gives 0")
+	withBatches := lost.Clone()
+	withBatches.SetBatches([]testnet.Batch{batch})
+	c.addWholeCase("lost key: batches included", withBatches, expectFailure(verify.ClassBatches), "batch")
 	next := c.runRound(lost, batch)
 	c.addSizedCase("lost key stays lost", next, 0)
 	c.addHeaderKeysCase("lost key returns", next, verify.ClassKey, func(k *protocol.HeaderKeys) { k.IsKeyLost = false })

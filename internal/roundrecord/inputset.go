@@ -44,11 +44,11 @@ func GetMinInputCount(c *protocol.Configuration, round, lastLabel uint64) int {
 // which must be sorted. It overwrites candidates, and the sorted result shares their memory.
 //
 // The input set is the candidates minus previous, and minus a label of the previous key. A set
-// below GetMinInputCount is empty instead, and so is a round after the final one or of a lost key.
+// below GetMinInputCount is empty instead, and so is a round after the final one.
 // The other cases reproduce the rules of labels without IsOnTimeEnforced.
 func SelectInputSet(c *protocol.Configuration, round uint64, candidates, previous []protocol.SubmissionID) []protocol.SubmissionID {
 	settings := c.Settings(round)
-	if settings.IsAfterFinalRound(round) || c.Keys().Find(round).IsLost(round) {
+	if settings.IsAfterFinalRound(round) {
 		return nil
 	}
 	parallel.Sort(candidates, protocol.SubmissionID.Compare)

@@ -26,6 +26,16 @@ var (
 	ErrInvalidShare     = errors.New("invalid share")
 )
 
+// InvalidShareKeyError names an operator to whose share key nothing can be encrypted.
+type InvalidShareKeyError struct {
+	Operator int
+	Err      error
+}
+
+func (e *InvalidShareKeyError) Error() string {
+	return fmt.Sprintf("encrypt to the share key of operator %d: %v", e.Operator, e.Err)
+}
+
 // Ceremony identifies one run of key generation. Every hash, proof and
 // ciphertext binds ID and Roster.
 type Ceremony struct {
@@ -86,7 +96,7 @@ func (c Ceremony) CreateDealing(dealer int) (Dealing, error) {
 	for offset, share := range shares {
 		ciphertext, err := c.encryptShare(dealer, offset+1, share)
 		if err != nil {
-			return Dealing{}, fmt.Errorf("encrypt to the share key of operator %d: %w", offset+1, err)
+			return Dealing{}, &InvalidShareKeyError{offset + 1, err}
 		}
 		dealing.EncryptedShares = append(dealing.EncryptedShares, ciphertext)
 	}

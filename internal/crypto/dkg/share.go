@@ -52,7 +52,8 @@ func (c Ceremony) encryptShare(dealer, recipient int, share Share) ([]byte, erro
 	if err != nil {
 		return nil, err
 	}
-	var plaintext []byte
+	plaintext := make([]byte, 0, elgamal.KeyCount*scalarSize)
+	defer clear(plaintext[:cap(plaintext)])
 	for _, value := range share {
 		plaintext = append(plaintext, value.Bytes()...)
 	}
@@ -89,6 +90,7 @@ func (c Ceremony) decryptShare(dealer int, dealing Dealing, recipient int, share
 	if err != nil {
 		return share, fmt.Errorf("%w: decryption failed", ErrInvalidShare)
 	}
+	defer clear(plaintext)
 	for keyIndex := range share {
 		if share[keyIndex], err = ristretto255.NewScalar().SetCanonicalBytes(plaintext[keyIndex*scalarSize:][:scalarSize]); err != nil {
 			return Share{}, fmt.Errorf("%w: non-canonical scalar for key %d", ErrInvalidShare, keyIndex)

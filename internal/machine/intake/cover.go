@@ -11,7 +11,8 @@ import (
 // no earlier round can take. These IDs are the target's cover:
 //
 //   - those with the target as their label, and
-//   - those with the previous label that the decided input set of the previous round lacks.
+//   - those with the previous label that the decided input set of the previous round lacks,
+//     unless that label has another key.
 //
 // Batches that only a peer has endorsed do not count. This operator's ack and four malicious
 // ones are a receipt, and the decision may omit its seal. The other honest seals are certain
@@ -78,7 +79,8 @@ func (m *Machine) SetInputSet(round uint64, root protocol.Hash) {
 func (m *Machine) startSubtraction() {
 	label := m.labels[m.inputRound]
 	if !m.isAckWaiting || label == nil || label.subtracting != nil || len(label.unsubtracted) == 0 ||
-		m.progress.ClosedRound != m.inputRound || !m.env.Configuration.Settings(m.inputRound).IsOnTimeEnforced {
+		m.progress.ClosedRound != m.inputRound || !m.env.Configuration.Settings(m.inputRound).IsOnTimeEnforced ||
+		m.env.Configuration.Keys().IsLastLabel(m.inputRound) {
 		return
 	}
 	m.isAckWaiting = false

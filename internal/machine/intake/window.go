@@ -31,8 +31,11 @@ type Window struct {
 // CanStore reports whether batches of label are accepted for storage.
 func (w Window) CanStore(label uint64) bool {
 	return label >= getFirstRetainedLabel(w.PublishedRound) && label <= min(w.ConfiguredLabel, w.PublishedRound+maxUnpublishedLabels) &&
-		!w.Configuration.Settings(label).IsAfterFinalRound(label)
+		!w.Configuration.Settings(label).IsAfterFinalRound(label) && w.hasKey(label)
 }
+
+// hasKey is false for the label before a published first round of a key, after a restart.
+func (w Window) hasKey(label uint64) bool { return w.Configuration.Keys().Find(label).FirstLabel != 0 }
 
 // GetFirstRetainedLabel returns the first label whose batches are kept.
 func (w Window) GetFirstRetainedLabel() uint64 { return getFirstRetainedLabel(w.PublishedRound) }
@@ -49,7 +52,7 @@ func (w Window) IsExpired(label uint64, now time.Time) bool {
 	// lastRound is the last round that can publish label. A receipt is honoured only if every
 	// ack precedes its signer's close of that round.
 	lastRound := label + 1
-	if label == settings.FinalRound {
+	if label == settings.FinalRound || w.Configuration.Keys().IsLastLabel(label) {
 		lastRound = label
 	}
 	return label == 0 || w.ClosedRound >= lastRound || settings.IsAfterFinalRound(label) ||

@@ -18,6 +18,7 @@ const (
 	CauseAbstaining      Cause = "abstaining"       // It lost its data and casts no votes yet.
 	CauseCatchingUp      Cause = "catching_up"      // It lacks rounds that a quorum has certified.
 	CauseWrongClock      Cause = "wrong_clock"      // Its clock is far from those of most peers.
+	CauseNoKeyShare      Cause = "no_key_share"     // It has lost its share of a key that is in use.
 	CausePartlyConnected Cause = "partly_connected" // It lacks a link to another available operator.
 	CauseUnknown         Cause = "unknown"          // It reported a malformed cause.
 )

@@ -92,9 +92,18 @@ func (p *Publisher) appendHeader(header protocol.SignedHeader, amendments []prot
 		p.graceStart = p.env.Uptime
 	}
 	p.certified = append(p.certified, header)
+	p.followKeys(header)
+	if local := p.rounds[header.Round]; local != nil && local.inputs.IsKeyLost != header.IsKeyLost {
+		delete(p.rounds, header.Round) // That is no fork: the decision is the same.
+	}
 	p.env.Put(machine.FormatRoundKey(certifiedPrefix, header.Round), header)
 	p.env.RecordEvent(header.Round, EventHeaderCertified, 0)
 	return true
+}
+
+// followKeys adds the keys that the certified header names to the configuration.
+func (p *Publisher) followKeys(header protocol.SignedHeader) {
+	p.configuration = p.configuration.WithKeys(p.configuration.Keys().FollowHeader(header.Header))
 }
 
 func (p *Publisher) adoptAmendments(header protocol.Header, amendments []protocol.AdoptedAmendment) bool {
@@ -102,7 +111,7 @@ func (p *Publisher) adoptAmendments(header protocol.Header, amendments []protoco
 	if err != nil || configuration.VerifyApprovals(p.env.Keys) != nil { // Transcripts need the approvals.
 		return false
 	}
-	p.configuration = configuration
+	p.configuration = configuration.WithKeys(p.configuration.Keys())
 	p.env.Put(amendmentsKey, configuration.Amendments(header.Round))
 	return true
 }

@@ -1,6 +1,7 @@
 package publish
 
 import (
+	"petrel.example/petrel/internal/platform/canonical"
 	"petrel.example/petrel/internal/roundrecord"
 	"petrel.example/petrel/protocol"
 )
@@ -11,6 +12,15 @@ type Inputs struct {
 	PreviousDecision *roundrecord.Decision // Nil unless the input set depends on it.
 	Root             protocol.Hash
 	Count            int
+	// IsKeyLost says that the set is empty, because the key of its round is given up.
+	IsKeyLost bool
+	// JointKey has the commitments of the round's key, unless that is the first.
+	JointKey protocol.JointKey
+}
+
+// ComputeLostKeyDigest returns what stands for the decided value in the input set of a round whose key is lost.
+func ComputeLostKeyDigest(previousRoot protocol.Hash) protocol.Hash {
+	return canonical.NewEncoder("petrel/v1/lost-key").Append32(previousRoot).Sum()
 }
 
 // Draft is the part of a transcript that is known before the cascade ends.
@@ -21,6 +31,14 @@ type Draft struct {
 	Previous protocol.SignedHeader
 	// Amendments holds all amendments adopted through Round.
 	Amendments []protocol.AdoptedAmendment
+}
+
+// GetDigest returns the digest under which the shell has built the input set.
+func (d Draft) GetDigest() protocol.Hash {
+	if d.IsKeyLost {
+		return ComputeLostKeyDigest(d.Previous.InputRoot)
+	}
+	return d.Decision.Value.Digest()
 }
 
 // PrepareTranscript is a job without a result. It lets the shell write Draft

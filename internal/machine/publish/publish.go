@@ -136,6 +136,9 @@ func (p *Publisher) Decide(round uint64, inputs Inputs) {
 	}
 }
 
+// DiscardRounds forgets all calls of Decide for unpublished rounds.
+func (p *Publisher) DiscardRounds() { clear(p.rounds) }
+
 // SetOutput supplies the output root of a round that was passed to Decide.
 // Repeated calls have no effect.
 func (p *Publisher) SetOutput(round uint64, outputRoot protocol.Hash) {
@@ -157,10 +160,16 @@ func (p *Publisher) Restore(key string, value []byte) (err error) {
 		var header protocol.SignedHeader
 		err = machine.Decode(value, &header)
 		p.certified = append(p.certified, header)
+		p.followKeys(header)
 	case key == endorsementKey:
 		err = machine.Decode(value, &p.endorsements[p.env.Self])
 	case key == publishedKey:
 		err = machine.Decode(value, &p.published)
+		// This record follows those of the later headers.
+		p.configuration = p.configuration.WithKeys(protocol.NewKeySchedule(p.env.Network.ID))
+		for _, header := range slices.Concat([]protocol.SignedHeader{p.published}, p.certified) {
+			p.followKeys(header)
+		}
 	}
 	return err
 }
@@ -253,6 +262,9 @@ func (p *Publisher) writeTranscript(local *localRound) {
 		local.configuration = p.configuration
 		if round > p.GetCertifiedRound() {
 			local.configuration = roundrecord.AdoptDecision(p.configuration, local.inputs.Decision)
+		}
+		if local.inputs.IsKeyLost {
+			local.configuration = local.configuration.WithKeys(local.configuration.Keys().MarkLost(round))
 		}
 		local.draft = &Draft{round, local.inputs, p.published, local.configuration.Amendments(round)}
 		p.env.Start(PrepareTranscript{*local.draft})

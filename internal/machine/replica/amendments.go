@@ -37,6 +37,13 @@ func (Approvals) MessageKind() string { return "replica/approvals" }
 // quorum has approved it, it enters this operator's seals until a round adopts it.
 // Repeating the call has no further effect.
 func (r *Replica) ApproveAmendment(amendment protocol.Amendment) error {
+	if amendment.IsKeyAmendment() {
+		return ErrKeyAmendment
+	}
+	return r.approveAmendment(amendment)
+}
+
+func (r *Replica) approveAmendment(amendment protocol.Amendment) error {
 	if !r.isRunning {
 		return ErrRecovering
 	}
@@ -178,7 +185,7 @@ func (p *amendmentPool) tick() {
 	for _, amendment := range p.pending {
 		if err := p.checkPending(amendment); err != nil {
 			p.env.DeletePrefix(amendmentPrefix + amendment.Digest().String())
-			if isApprovedBy(amendment, p.env.Self) && !errors.Is(err, protocol.ErrAmendmentAdopted) {
+			if isApprovedBy(amendment, p.env.Self) && !amendment.IsKeyAmendment() && !errors.Is(err, protocol.ErrAmendmentAdopted) {
 				p.dropped = append(p.dropped, DroppedAmendment{amendment, err})
 			}
 			continue
@@ -193,7 +200,7 @@ func (p *amendmentPool) tick() {
 // follow it in the same seal, because both then apply from the same label.
 func (p *amendmentPool) listApproved() []protocol.Amendment {
 	approved := slices.DeleteFunc(slices.Clone(p.pending), func(amendment protocol.Amendment) bool {
-		return len(amendment.Approvals) < p.env.Quorum() || p.checkPending(amendment) != nil
+		return len(amendment.Approvals) < amendment.CountRequiredApprovals(p.env) || p.checkPending(amendment) != nil
 	})
 	if index := slices.IndexFunc(approved, func(a protocol.Amendment) bool { return a.Marker() == protocol.OnTimeMarker }); index >= 0 {
 		approved[0], approved[index] = approved[index], approved[0] // A seal takes only the first ones.

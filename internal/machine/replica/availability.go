@@ -65,6 +65,8 @@ func (r *Replica) getCause() liveness.Cause {
 		return liveness.CauseWrongClock
 	case !r.publisher.IsCaughtUp() || r.detector.HasMissedRounds() || r.env.Uptime-r.upToDateAt > maxLag:
 		return liveness.CauseCatchingUp
+	case r.rotation.LacksShare():
+		return liveness.CauseNoKeyShare
 	}
 	return ""
 }

@@ -15,6 +15,7 @@ import (
 	"petrel.example/petrel/internal/machine/publish"
 	"petrel.example/petrel/internal/machine/recovery"
 	"petrel.example/petrel/internal/machine/release"
+	"petrel.example/petrel/internal/machine/rotation"
 )
 
 // ErrUnknownMessage marks a frame that starts with no known message kind.
@@ -33,7 +34,7 @@ var messageTypes = func() map[string]reflect.Type {
 
 func listMessages() []machine.Message {
 	return slices.Concat(liveness.Messages(), recovery.Messages(), intake.Messages(), agreement.Messages(),
-		release.Messages(), cascade.Messages(), publish.Messages(), []machine.Message{Approvals{}})
+		release.Messages(), cascade.Messages(), publish.Messages(), rotation.Messages(), []machine.Message{Approvals{}})
 }
 
 // EncodeMessage returns the frame that carries message. It is safe for concurrent use.

@@ -17,7 +17,7 @@ func (r *Replica) approveMarkers() {
 // approveOnce approves an amendment that needs no administrator, unless that is done.
 func (r *Replica) approveOnce(amendment protocol.Amendment) {
 	if index := r.amendments.find(amendment.Digest()); index < 0 || !isApprovedBy(r.amendments.pending[index], r.env.Self) {
-		_ = r.ApproveAmendment(amendment) // Its errors are temporary, and the next tick repeats it.
+		_ = r.approveAmendment(amendment) // Its errors are temporary, and the next tick repeats it.
 	}
 }
 

@@ -1,5 +1,5 @@
 // Package replica composes an operator's state machines into one: liveness, recovery,
-// intake, agreement, release, cascade and publish. It moves each round from one to the
+// intake, agreement, release, cascade, publish and rotation. It moves each round from one to the
 // next, and keeps the configuration. It performs no I/O: package operator and the
 // simulation drive it with the time, peer messages and job results.
 package replica
@@ -17,6 +17,7 @@ import (
 	"petrel.example/petrel/internal/machine/publish"
 	"petrel.example/petrel/internal/machine/recovery"
 	"petrel.example/petrel/internal/machine/release"
+	"petrel.example/petrel/internal/machine/rotation"
 	"petrel.example/petrel/protocol"
 )
 
@@ -56,6 +57,7 @@ type Replica struct {
 	release    *release.Machine
 	cascade    *cascade.Cascade
 	publisher  *publish.Publisher
+	rotation   *rotation.Machine
 	amendments amendmentPool
 
 	progress
@@ -78,7 +80,7 @@ func New(config Config) *Replica {
 	env := &machine.Env{Self: config.Self, Network: config.Network}
 	r := &Replica{env: env, amendments: amendmentPool{env: env}, lacksBodies: config.LacksBodies}
 	r.setConfiguration(0, protocol.NewConfiguration(config.Network))
-	r.inputSets = make(map[uint64]intake.InputSetBuilt)
+	r.inputSets = make(map[uint64]decidedSet)
 	r.witness = recovery.NewWitness(env, config.Keys)
 	env.Keys = r.witness
 	r.detector = liveness.New(env)
@@ -89,6 +91,7 @@ func New(config Config) *Replica {
 	r.release = release.New(env)
 	r.cascade = cascade.New(env, cascadePeers{r.detector}, config.Cascade)
 	r.publisher = publish.New(env)
+	r.rotation = rotation.New(env, rotationHost{r}, config.Host.IsLossAccepted)
 	r.recovery = recovery.New(env, recovery.Config{
 		Witness:      r.witness,
 		Batches:      r.intake,
@@ -135,6 +138,7 @@ func (r *Replica) Restore(key string, value []byte) error {
 		r.agreement.Restore(key, value),
 		r.cascade.Restore(key, value),
 		r.publisher.Restore(key, value),
+		r.rotation.Restore(key, value),
 		r.amendments.restore(key, value),
 	)
 	if err != nil {
@@ -188,6 +192,7 @@ func (r *Replica) HandleMessage(sender int, message machine.Message) {
 	r.agreement.HandleMessage(sender, message)
 	r.release.HandleMessage(sender, message)
 	r.publisher.HandleMessage(sender, message)
+	r.rotation.HandleMessage(sender, message)
 	r.answerForgottenRound(sender, message)
 	if r.isRunning {
 		r.intake.HandleMessage(sender, message)
@@ -204,6 +209,10 @@ func (r *Replica) HandleResult(result machine.Result) {
 
 func (r *Replica) dispatchResult(result machine.Result) {
 	if r.endSelfTest(result) {
+		return
+	}
+	if _, isRotation := result.(rotation.Result); isRotation {
+		r.rotation.HandleResult(result)
 		return
 	}
 	batch, isBatch := result.(intake.BatchVerified)
@@ -243,6 +252,7 @@ func (r *Replica) Tick() {
 	r.agreement.Tick()
 	r.publisher.Tick()
 	r.approveMarkers()
+	r.rotation.Tick()
 	if r.env.Uptime >= r.amendments.nextGossipAt {
 		r.repeatRevocations()
 	}
@@ -273,6 +283,8 @@ func (r *Replica) advance() {
 	r.followRecovery()
 	r.checkForks()
 	r.adoptDecisions()
+	r.rotation.SetProgress(r.detector.GetClosedRound(), r.publishedRound, r.isRunning && !r.isHalted)
+	r.followKeyLoss()
 	r.updateAgreementWindow()
 	if r.isRunning && !r.isHalted {
 		r.advanceInputSet()

@@ -41,11 +41,17 @@ type progress struct {
 	decidedRound uint64
 
 	build          inputSetBuild
-	inputSets      map[uint64]intake.InputSetBuilt // Of the unpublished rounds up to inputRound.
-	fetchedRound   uint64                          // The last round whose decided batches were requested.
+	inputSets      map[uint64]decidedSet // Of the unpublished rounds up to inputRound.
+	fetchedRound   uint64                // The last round whose decided batches were requested.
 	nextRefetchAt  time.Duration
 	isForkReported bool
 	finalSealAt    time.Duration // When the final round may be sealed; 0 until its cutoff.
+}
+
+// decidedSet is the input set of a decided round.
+type decidedSet struct {
+	intake.InputSetBuilt
+	isKeyLost bool
 }
 
 // inputSetBuild is the latest BuildInputSet job and, once isDone is set, its result.
@@ -70,7 +76,7 @@ func (r *Replica) followPublisher() {
 	if round >= r.inputRound {
 		r.inputRound, r.inputRoot = round, r.publisher.GetPublishedHeader().InputRoot
 	}
-	maps.DeleteFunc(r.inputSets, func(decided uint64, _ intake.InputSetBuilt) bool { return decided <= round })
+	maps.DeleteFunc(r.inputSets, func(decided uint64, _ decidedSet) bool { return decided <= round })
 	r.witness.Finish(round)
 	r.agreement.Finish(round)
 	r.intake.Forget(round)
@@ -172,8 +178,11 @@ func (r *Replica) advanceInputSet() {
 	} else {
 		value, digest = r.agreement.GetProposedValue(round)
 	}
-	if round > r.getLastRound() {
+	isKeyLost := r.isKeyLost(round)
+	if !r.mayBuild(round) || isKeyLost && decision == nil {
 		return
+	} else if isKeyLost {
+		value, digest = &roundrecord.Value{}, publish.ComputeLostKeyDigest(r.inputRoot)
 	}
 	if value == nil {
 		// The shell reuses this build for a value with the same tips. The cascade does not get
@@ -198,9 +207,14 @@ func (r *Replica) advanceInputSet() {
 		return
 	}
 	r.inputRound, r.inputRoot = round, r.build.Root
-	r.inputSets[round] = r.build.InputSetBuilt
-	r.release.Decide(round, r.build.Root)
-	r.publisher.Decide(round, publish.Inputs{Decision: *decision, PreviousDecision: previous, Root: r.build.Root, Count: r.build.Count})
+	r.inputSets[round] = decidedSet{r.build.InputSetBuilt, isKeyLost}
+	if !isKeyLost {
+		r.release.Decide(round, r.build.Root)
+	}
+	r.publisher.Decide(round, publish.Inputs{
+		Decision: *decision, PreviousDecision: previous, Root: r.build.Root, Count: r.build.Count, IsKeyLost: isKeyLost,
+		JointKey: r.rotation.GetJointKeys()[r.env.Configuration.Keys().Find(round).ID],
+	})
 }
 
 // getPreviousDecision returns the decision of round-1, or nil if the input set of round
@@ -248,6 +262,9 @@ func (r *Replica) feedCascade() {
 	for r.cascadeRound < min(r.inputRound, r.publishedRound+concurrentRoundCount) {
 		r.cascadeRound++
 		set := r.inputSets[r.cascadeRound]
+		if set.isKeyLost {
+			continue
+		}
 		r.cascade.Decide(set.Round, set.Root, set.Count, roundrecord.GetMinInputCount(r.env.Configuration, set.Round, set.LastLabel))
 		r.cascade.ReportDelayers(set.Round, r.agreement.GetDelayers(set.Round))
 	}
@@ -265,6 +282,9 @@ func (r *Replica) releaseRounds() {
 // mayRelease reports whether the decided input set of round may be decrypted. That of a
 // certified round is public already: a header with another root has halted this operator.
 func (r *Replica) mayRelease(round uint64) bool {
+	if r.inputSets[round].isKeyLost {
+		return false // The cascade may have another input set of round.
+	}
 	if round <= r.publisher.GetHighestRound() {
 		return r.publisher.HasHeader(round)
 	}
@@ -274,7 +294,9 @@ func (r *Replica) mayRelease(round uint64) bool {
 // forwardOutput gives the publisher the output of the round that it waits for. Even an
 // empty round has none before its release, because two empty headers prove a label expired.
 func (r *Replica) forwardOutput() {
-	if outputRoot, ok := r.cascade.GetOutput(r.publishedRound + 1); ok {
+	if round := r.publishedRound + 1; r.inputSets[round].isKeyLost {
+		r.publisher.SetOutput(round, r.inputSets[round].Root) // Both trees are empty.
+	} else if outputRoot, ok := r.cascade.GetOutput(r.publishedRound + 1); ok {
 		r.publisher.SetOutput(r.publishedRound+1, outputRoot)
 	}
 }

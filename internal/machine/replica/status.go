@@ -6,6 +6,7 @@ import (
 
 	"petrel.example/petrel/internal/machine"
 	"petrel.example/petrel/internal/machine/liveness"
+	"petrel.example/petrel/internal/machine/rotation"
 	"petrel.example/petrel/protocol"
 )
 
@@ -51,6 +52,11 @@ type Status struct {
 	// addresses at which peers serve the headers in between.
 	HighestConfiguration *protocol.Configuration
 
+	// JointKeys holds the commitments of the keys in use, except for the first, by key ID.
+	JointKeys map[protocol.Hash]protocol.JointKey
+	// RotationFailure is the last failed attempt to replace the latest key, or nil.
+	RotationFailure *rotation.Failure
+
 	Configuration     *protocol.Configuration
 	PendingAmendments []protocol.Amendment
 	Peers             []liveness.PeerStatus
@@ -94,6 +100,7 @@ func (r *Replica) GetStatus() Status {
 		PendingAmendments:   slices.Clone(r.amendments.pending),
 		Peers:               r.detector.GetPeers(),
 	}
+	status.JointKeys, status.RotationFailure = r.rotation.GetJointKeys(), r.rotation.GetFailure()
 	status.HighestConfiguration = r.publisher.GetHighestConfiguration()
 	lastRound := min(max(status.ClosedRound, r.decidedRound), r.publishedRound+concurrentRoundCount, r.getLastRound())
 	for round := r.publishedRound + 1; round <= lastRound; round++ {

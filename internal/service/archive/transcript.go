@@ -15,14 +15,16 @@ import (
 
 // preparedFiles are the synced input files of the round that is being mixed.
 type preparedFiles struct {
-	round uint64
-	files []protocol.ManifestEntry
+	round  uint64
+	digest protocol.Hash
+	files  []protocol.ManifestEntry
 }
 
 // prepareTranscript writes the input files. It leaves a transcript from before
 // a restart as it is, because a header signature may rest on it.
 func (a *Archive) prepareTranscript(draft publish.Draft) error {
-	if a.prepared.round == draft.Round && a.checkPresence(draft.Round, a.prepared.files) == nil {
+	digest := draft.GetDigest()
+	if a.prepared.round == draft.Round && a.prepared.digest == digest && a.checkPresence(draft.Round, a.prepared.files) == nil {
 		return nil
 	}
 	if _, err := a.readTranscriptRecord(draft.Round); !isDamage(err) {
@@ -33,9 +35,9 @@ func (a *Archive) prepareTranscript(draft publish.Draft) error {
 	if err := durable.MakeDirectory(directory, directoryMode); err != nil {
 		return err
 	}
-	files, err := a.config.WriteInputFiles(draft.Round, draft.Decision.Value.Digest(), directory)
+	files, err := a.config.WriteInputFiles(draft.Round, digest, directory)
 	if err == nil {
-		a.prepared = preparedFiles{draft.Round, files}
+		a.prepared = preparedFiles{draft.Round, digest, files}
 	}
 	return err
 }
@@ -101,6 +103,9 @@ func (a *Archive) writeTranscript(job publish.WriteTranscript) error {
 	}
 	records := roundrecord.NewTranscriptRecords(configuration, previous, job.PreviousDecision, job.Decision)
 	records.Mix = mixed.Mix
+	if roundrecord.NeedsJointKey(job.Header) {
+		records.Key = job.JointKey
+	}
 	staged.Round.Shufflers = append(staged.Round.Shufflers, records.ListShufflers()...)
 	if err := a.addFile(staged, protocol.RecordsFile, records.Encode()); err != nil {
 		return err

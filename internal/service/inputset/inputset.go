@@ -170,7 +170,9 @@ func (s *Service) getOrBuildSet(job intake.BuildInputSet) (*inputSet, error) {
 
 // copyOrBuildSet reuses the set of another value with the same batches, such as the expected one.
 func (s *Service) copyOrBuildSet(job intake.BuildInputSet) (*inputSet, error) {
-	if equal, err := s.findSet(job.Round, func(set *inputSet) bool { return slices.Equal(set.batches, job.Batches) }); err == nil {
+	// A round whose key is lost has no batches, and can have other previous inputs than an earlier build.
+	isEqual := func(set *inputSet) bool { return len(job.Batches) > 0 && slices.Equal(set.batches, job.Batches) }
+	if equal, err := s.findSet(job.Round, isEqual); err == nil {
 		set := *equal
 		set.Digest = job.Digest
 		return &set, nil

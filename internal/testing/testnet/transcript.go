@@ -68,6 +68,9 @@ func (n *Network) NewTranscript(plan RoundPlan) *Transcript {
 	if previousHeader != nil {
 		t.Header.Previous = previousHeader.HeaderHash
 	}
+	if t.Header.IsKeyLost {
+		batches = nil
+	}
 	t.SetBatches(batches)
 	t.SetInputs(t.selectInputs())
 	if plan.Shufflers == nil {
