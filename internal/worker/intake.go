@@ -50,6 +50,7 @@ func startIntake(
 	go i.sender.MaintainRoutes()
 	i.config = admission.WorkerConfig{
 		Network: network, Disk: batches, Broadcast: i.sender.Broadcast, GetClientKey: api.GetClientKey, Logger: logger,
+		SendReply:       i.sender.SendReply,
 		IsLinkCongested: func() bool { return scheduler.GetRates().IsCongested },
 	}
 	peers.Handle(batchlink.Pattern, batchlink.NewHandler(func(peer int, frame []byte) bool {

@@ -6,12 +6,14 @@ import (
 	"sync"
 	"time"
 
+	"github.com/klauspost/compress/zstd"
+
 	"petrel.example/petrel/client/wire"
 	"petrel.example/petrel/internal/platform/machineusage"
 	"petrel.example/petrel/internal/pool"
 )
 
-// Both methods take a round. The result is a wire.WorkerTrace in JSON, which keeps the fractions of its times.
+// Both methods take a round. The result is a wire.WorkerTrace in compressed JSON, which keeps the fractions of its times.
 const (
 	recordTraceMethod pool.Method[uint64, []byte]     = "worker/record-trace"
 	finishTraceMethod pool.Method[uint64, pool.Empty] = "worker/finish-trace"
@@ -33,7 +35,8 @@ func serveTraces(layout *pool.Layout, meter machineusage.Meter) {
 			defer mutex.Unlock()
 			return finishedRound >= round || ctx.Err() != nil
 		})
-		return json.Marshal(wire.WorkerTrace{Index: layout.Index + 1, Machine: meter.DescribeMachine(), Samples: samples})
+		text, err := json.Marshal(wire.WorkerTrace{Index: layout.Index + 1, Machine: meter.DescribeMachine(), Samples: samples})
+		return zstd.EncodeTo(nil, text), err
 	})
 }
 
@@ -43,6 +46,9 @@ func RecordTraces(layout *pool.Layout, round uint64, now time.Time) ([]wire.Work
 	return pool.RunTasks(layout.Context, len(layout.Workers), func(ctx context.Context, index int) (wire.WorkerTrace, error) {
 		var trace wire.WorkerTrace
 		text, err := recordTraceMethod.Call(ctx, layout.Workers[index], round)
+		if err == nil {
+			text, err = zstd.DecodeTo(nil, text)
+		}
 		if err == nil {
 			err = json.Unmarshal(text, &trace)
 		}

@@ -222,7 +222,8 @@ func (m *Machine) sendDueFetches() {
 			if isReceiving && m.env.Uptime < pending.deferralDeadline {
 				pending.dueTime = m.env.Uptime + fetchDelay
 			} else {
-				m.sendFetchRequest(pending, FetchRequest{roundrecord.Tip{Label: number, Hash: hash}, pending.listRangeEnds(hash, stored, held, fetched)})
+				tip, ends := roundrecord.Tip{Label: number, Hash: hash}, pending.listRangeEnds(hash, stored, held, fetched)
+				m.sendFetchRequest(pending, FetchRequest{Tip: tip, Stored: ends, AllowsAnyOrder: !label.hasExcess})
 			}
 			m.nextFetchTime = min(m.nextFetchTime, pending.dueTime)
 		}
@@ -308,7 +309,7 @@ func (m *Machine) handleFetchRequest(sender int, request FetchRequest) {
 		weight += getWeight(held.Batch.Header)
 	}
 	if len(hashes) > 0 {
-		m.env.Start(SendBatches{Recipient: sender, Label: request.Tip.Label, Hashes: hashes})
+		m.env.Start(SendBatches{Recipient: sender, Label: request.Tip.Label, Hashes: hashes, AllowsAnyOrder: request.AllowsAnyOrder})
 	}
 }
 

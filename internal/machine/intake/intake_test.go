@@ -373,7 +373,7 @@ func FuzzHandleMessage(f *testing.F) {
 	f.Add(machine.Encode(TipGossip{Tips: tips}))
 	f.Add(machine.Encode(AckRequest{[]CollectionID{{tips[0], 1}}}))
 	f.Add(machine.Encode(Ack{tips[0], protocol.Signature{Operator: 3}, 1, 1}))
-	f.Add(machine.Encode(FetchRequest{tips[0], []protocol.Hash{{1}}}))
+	f.Add(machine.Encode(FetchRequest{Tip: tips[0], Stored: []protocol.Hash{{1}}}))
 	f.Fuzz(func(t *testing.T, encoded []byte) {
 		c := newCluster(t)
 		c.isolateNodes(1)

@@ -43,10 +43,11 @@ type ReceiptRequested struct {
 // SendBatches is the job that sends stored batches with their bodies, in order.
 // Each one that arrives becomes a BatchVerified at the recipient.
 type SendBatches struct {
-	Recipient int // A peer, or machine.AllPeers for a new batch.
-	Label     uint64
-	Hashes    []protocol.Hash
-	Frame     []byte // The encoding of a new batch, which saves reading it from the store.
+	Recipient      int // A peer, or machine.AllPeers for a new batch.
+	Label          uint64
+	Hashes         []protocol.Hash
+	Frame          []byte // The encoding of a new batch, which saves reading it from the store.
+	AllowsAnyOrder bool   // That of the FetchRequest.
 }
 
 // IndexBatch is the job that tells the shell of a newly stored batch. It has no result.

@@ -60,6 +60,9 @@ type HeldTips struct {
 type FetchRequest struct {
 	Tip    roundrecord.Tip
 	Stored []protocol.Hash
+	// AllowsAnyOrder lets a pool's workers send the reply. A batch beyond its source's quota is
+	// stored only after its child, so a label with such batches needs the order.
+	AllowsAnyOrder bool `cbor:",omitempty"`
 }
 
 // MessageKind implements machine.Message.

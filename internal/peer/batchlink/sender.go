@@ -27,6 +27,8 @@ const (
 	// While it has frames for a peer, a sender asks for its announcement once in refreshInterval.
 	// After a request without an answer, frames go to the peer's coordinator.
 	refreshInterval = time.Second
+	// repairInterval replaces it while the frames go there, as after a change of the peer's layout.
+	repairInterval = 50 * time.Millisecond
 	// A worker also asks once in idleRefreshInterval without frames, so that a burst finds open connections.
 	idleRefreshInterval = 10 * time.Second
 	requestTimeout      = 3 * time.Second
@@ -116,23 +118,33 @@ func (s *Sender) Send(peer int, frame []byte) {
 	}
 	go func() {
 		defer r.inFlight.Release(weight)
-		if s.postFrame(peer, address, frame) == nil || address == "" {
-			return
-		}
-		r.setLayout(pool.Announcement{})
-		if s.sendOnStream != nil {
-			s.sendOnStream(peer, frame)
-		} else {
-			s.postFrame(peer, "", frame)
-		}
+		s.deliverFrame(s.ctx, peer, address, frame)
 	}()
+}
+
+// SendReply is Send for a worker, and a frame that peer has asked for. It returns when the frame has arrived or failed.
+func (s *Sender) SendReply(ctx context.Context, peer int, frame []byte) {
+	s.deliverFrame(ctx, peer, s.chooseAddress(peer, s.routes[peer]), frame)
+}
+
+// deliverFrame repeats frame to the coordinator of peer if the worker at address does not take it.
+func (s *Sender) deliverFrame(ctx context.Context, peer int, address string, frame []byte) {
+	if err := s.postFrame(ctx, peer, address, frame); err == nil || address == "" {
+		return
+	}
+	s.routes[peer].setLayout(pool.Announcement{})
+	if s.sendOnStream != nil {
+		s.sendOnStream(peer, frame)
+	} else {
+		s.postFrame(ctx, peer, "", frame)
+	}
 }
 
 // chooseAddress returns "" for the coordinator.
 func (s *Sender) chooseAddress(peer int, r *route) string {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if time.Since(r.refreshTime) >= refreshInterval {
+	if age := time.Since(r.refreshTime); age >= refreshInterval || age >= repairInterval && len(r.layout.Endpoints) == 0 {
 		s.startRefresh(peer, r)
 	}
 	if len(r.layout.Endpoints) == 0 || time.Since(r.refreshTime) > maxRouteAge {
@@ -166,7 +178,7 @@ func (s *Sender) refreshRoute(peer int, r *route, previous pool.Announcement) {
 	}
 	if err == nil && layout.ID != previous.ID {
 		_, err = pool.RunTasks(ctx, len(layout.Endpoints), func(_ context.Context, index int) (pool.Empty, error) {
-			return pool.Empty{}, s.postFrame(peer, layout.Endpoints[index].Address, nil)
+			return pool.Empty{}, s.postFrame(s.ctx, peer, layout.Endpoints[index].Address, nil)
 		})
 		if err == nil {
 			r.setLayout(layout)
@@ -177,8 +189,8 @@ func (s *Sender) refreshRoute(peer int, r *route, previous pool.Announcement) {
 	r.isRefreshing, r.refreshTime = false, time.Now()
 }
 
-func (s *Sender) postFrame(peer int, address string, frame []byte) error {
-	ctx, cancel := context.WithTimeout(s.ctx, requestTimeout)
+func (s *Sender) postFrame(ctx context.Context, peer int, address string, frame []byte) error {
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
 	flow := link.Flow{Scheduler: s.scheduler, Peer: peer, Class: link.Batches}
 	if _, err := flow.Write(ctx, io.Discard, frame); err != nil {

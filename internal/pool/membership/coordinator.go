@@ -238,8 +238,12 @@ func (c *Coordinator) collectReports(s *session) error {
 	if s.lanAddress, err = setUpMethod.Call(s.lifetime, s, setup); err != nil {
 		return err
 	}
-	for {
-		report, err := reportMethod.Call(s.lifetime, s, c.config.ListPeerAddresses())
+	for sentPeers := []PeerAddress(nil); ; {
+		var changedPeers []PeerAddress
+		if peers := c.config.ListPeerAddresses(); !slices.Equal(peers, sentPeers) {
+			changedPeers, sentPeers = peers, peers
+		}
+		report, err := reportMethod.Call(s.lifetime, s, changedPeers)
 		if err != nil {
 			return err
 		}

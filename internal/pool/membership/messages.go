@@ -47,6 +47,7 @@ type PeerAddress struct {
 
 // Report describes a worker's process. The coordinator asks for one at least every second.
 type Report struct {
+	_ struct{} `cbor:",toarray"` // A round has 20 reports a second.
 	// EndpointAddress is the HOST:PORT at which other operators reach the worker.
 	EndpointAddress string
 	Capacity
@@ -73,7 +74,8 @@ type plan struct {
 // The coordinator calls these on a session.
 const (
 	// setUpMethod returns the worker's LAN address.
-	setUpMethod  pool.Method[Setup, string]         = "membership.setUp"
+	setUpMethod pool.Method[Setup, string] = "membership.setUp"
+	// reportMethod takes the addresses of the peers, or none if they are unchanged.
 	reportMethod pool.Method[[]PeerAddress, Report] = "membership.report"
 	// probeMethod returns, for each contact, why the worker cannot reach it, or "".
 	probeMethod pool.Method[[]contact, []string] = "membership.probe"

@@ -63,6 +63,9 @@ type cluster struct {
 	linkDelay atomic.Int64
 	// areRoundsReadable makes every round an empty one that is in the archive.
 	areRoundsReadable atomic.Bool
+	// dropsMessages applies to the messages of the machines, and not to frames.
+	dropsMessages    atomic.Bool
+	workerReplyCount atomic.Int64
 }
 
 func newCluster(t testing.TB, operatorCount int, options ...func(*protocol.NetworkProposal)) *cluster {
@@ -169,6 +172,9 @@ func (c *cluster) runMachine(n *node, env *machine.Env, m *intake.Machine) {
 		}
 		for _, job := range effects.Jobs {
 			n.Start(job)
+		}
+		if c.dropsMessages.Load() {
+			continue
 		}
 		for _, envelope := range effects.Messages {
 			for index := range c.nodes {

@@ -1,7 +1,7 @@
 package admission
 
 import (
-	"errors"
+	"golang.org/x/sync/semaphore"
 
 	"petrel.example/petrel/internal/crypto/contenthash"
 	"petrel.example/petrel/internal/machine"
@@ -17,6 +17,8 @@ const (
 	maxQueuedBroadcasts = 4096
 	maxQueuedReplies    = intake.MaxFetchesPerAccount
 	duplicateReportSize = 1 << 20
+	// frameOverhead is about the size of a frame without its body.
+	frameOverhead = 256
 )
 
 // batchFrame is the only message of the data stream.
@@ -33,10 +35,11 @@ func GetBatchHash(encoded []byte) protocol.Hash {
 }
 
 func (s *Service) runSender(queue <-chan intake.SendBatches) {
+	replies := &workerReplies{budget: semaphore.NewWeighted(maxReplySize)}
 	for {
 		select {
 		case job := <-queue:
-			if err := s.sendBatches(job); err != nil {
+			if err := s.sendBatches(job, replies); err != nil {
 				// Usually the label was deleted after its publication.
 				s.config.Logger.Debug("batches not sent", "recipient", job.Recipient, "error", err)
 			}
@@ -46,7 +49,7 @@ func (s *Service) runSender(queue <-chan intake.SendBatches) {
 	}
 }
 
-func (s *Service) sendBatches(job intake.SendBatches) error {
+func (s *Service) sendBatches(job intake.SendBatches, replies *workerReplies) error {
 	sendFrame := func(frame []byte) {
 		for peer := 1; peer <= s.config.Network.OperatorCount(); peer++ {
 			if peer == job.Recipient || job.Recipient == machine.AllPeers && peer != s.config.Self {
@@ -64,9 +67,15 @@ func (s *Service) sendBatches(job intake.SendBatches) error {
 			continue
 		}
 		tip := roundrecord.Tip{Label: job.Label, Hash: hash}
-		header, headerErr := intake.ReadHeader(s.config.Store, tip)
-		body, bodyErr := s.config.Bodies.ReadBody(s.ctx, tip)
-		if err := errors.Join(headerErr, bodyErr); err != nil {
+		header, err := intake.ReadHeader(s.config.Store, tip)
+		if err != nil {
+			return err
+		}
+		if isStarted := s.startWorkerReply(replies, job, header); isStarted {
+			continue
+		}
+		body, err := s.config.Bodies.ReadBody(s.ctx, tip)
+		if err != nil {
 			return err
 		}
 		sendFrame(machine.Encode(batchFrame{header, body}))
@@ -102,7 +111,14 @@ func (s *Service) receiveFrame(sender int, encoded []byte, isUnordered bool) {
 		if contenthash.Sum(frame.Body) == frame.Batch.Header.Body {
 			s.config.Deliver(intake.BodyRestored{Tip: tip, BodyRecord: machine.Encode(frame.Body)})
 		}
-	case s.duplicateBytes.Add(int64(len(encoded))) >= duplicateReportSize:
+	default:
+		s.countDuplicate(frame.Batch.Header)
+	}
+}
+
+// countDuplicate records the arrival of a batch that was stored already.
+func (s *Service) countDuplicate(header protocol.BatchHeader) {
+	if size := s.duplicateBytes.Add(int64(frameOverhead + header.Count*protocol.SubmissionSize)); size >= duplicateReportSize {
 		s.duplicateBytes.Store(0)
 		s.config.Deliver(intake.DuplicatesReceived{})
 	}

@@ -61,7 +61,7 @@ func TestQueuedReplyIsNotReadAgain(t *testing.T) {
 	service.config.WouldDropReply = func(_ int, hash protocol.Hash) bool { return slices.Contains(sent, hash) }
 	service.config.SendFrame = func(_ int, frame []byte, _ bool) { sent = append(sent, GetBatchHash(frame)) }
 	for range 2 {
-		c.requireNoError(service.sendBatches(job))
+		c.requireNoError(service.sendBatches(job, nil))
 	}
 	if !slices.Equal(sent, job.Hashes) {
 		t.Errorf("sent %v, expected each of %v once", sent, job.Hashes)

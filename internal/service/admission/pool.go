@@ -49,6 +49,9 @@ func (s *Service) SetLayout(layout *pool.Layout) {
 	reportMethod.Handle(layout.Mux, func(_ context.Context, batches []storedBatch) (pool.Empty, error) {
 		for _, stored := range batches {
 			s.config.Bodies.AddHolders(layout, stored.Body.Holders, batchstore.NewKey(stored.Batch.Header))
+			if s.index.hasBatch(roundrecord.NewTip(stored.Batch.Header)) {
+				s.countDuplicate(stored.Batch.Header)
+			}
 		}
 		s.reportBatches(batches)
 		return pool.Empty{}, nil

@@ -36,7 +36,7 @@ type windowUpdate struct {
 // storedBody is a verified body. Unexported fields, here and below, do not cross the LAN.
 type storedBody struct {
 	_   struct{} `cbor:",toarray"`
-	IDs []byte
+	IDs compactIDs
 	// Holders have synced data. Without any, the coordinator syncs it with the header.
 	Holders batchstore.Holders
 	data    []byte
@@ -54,8 +54,8 @@ type storedBatch struct {
 
 type screenRequest struct {
 	Labels []uint64
-	// IDs is encoded, and omits those that were screened before.
-	IDs []byte
+	// IDs omits those that were screened before.
+	IDs compactIDs
 }
 
 // screening answers a screenRequest. It reserves nothing.

@@ -22,6 +22,8 @@ type WorkerConfig struct {
 	Distributor *inputrows.Distributor
 	// Broadcast sends a frame to every peer, without blocking.
 	Broadcast func(frame []byte)
+	// SendReply returns once a frame that peer has asked for has arrived, or has failed to.
+	SendReply func(ctx context.Context, peer int, frame []byte)
 	// IsLinkCongested is Health.IsLinkCongested for the worker's own link.
 	IsLinkCongested func() bool
 	GetClientKey    func(ctx context.Context) string
@@ -39,23 +41,24 @@ type Worker struct {
 	setHasWindow context.CancelFunc
 
 	usageMutex sync.Mutex
-	usage      map[labelSource]sourceUsage
+	usage      map[labelSender]senderUsage
 }
 
-type labelSource struct {
+type labelSender struct {
 	label  uint64
-	source int
+	sender int
 }
 
-type sourceUsage struct{ submissionCount, batchCount int }
+type senderUsage struct{ submissionCount, batchCount int }
 
 // StartWorker serves until layout ends.
 func StartWorker(layout *pool.Layout, config WorkerConfig) *Worker {
-	w := &Worker{config: config, layout: layout, usage: map[labelSource]sourceUsage{}}
+	w := &Worker{config: config, layout: layout, usage: map[labelSender]senderUsage{}}
 	w.verifier = newVerifier(layout.Context, config.Network, config.GetClientKey, w)
 	w.passes.otherWorkerCount, w.maxStoringPassCount = len(layout.Workers)-1, maxWorkerStoringPassCount
 	w.hasWindow, w.setHasWindow = context.WithCancel(w.ctx)
 	w.holder = batchstore.StartHolder(layout, config.Disk, w.refillRows)
+	replyMethod.Handle(layout.Mux, w.sendReply)
 	windowMethod.Handle(layout.Mux, w.setWindow)
 	w.workers.Go(w.runRequestPasses)
 	w.workers.Go(func() { w.runLoadMonitor(func() {}) })
@@ -73,7 +76,7 @@ func (w *Worker) setWindow(_ context.Context, update windowUpdate) (pool.Empty, 
 	w.window.Store(window)
 	w.setHasWindow()
 	w.usageMutex.Lock()
-	maps.DeleteFunc(w.usage, func(key labelSource, _ sourceUsage) bool { return key.label < window.GetFirstRetainedLabel() })
+	maps.DeleteFunc(w.usage, func(key labelSender, _ senderUsage) bool { return key.label < window.GetFirstRetainedLabel() })
 	w.usageMutex.Unlock()
 	return pool.Empty{}, w.config.Disk.DeleteLabelsBelow(window.GetFirstRetainedLabel())
 }
@@ -84,19 +87,18 @@ func (w *Worker) ReceiveFrame(sender int, encoded []byte) (isTaken bool) {
 	if len(encoded) == 0 {
 		return w.ctx.Err() == nil
 	}
-	// Only a source pushes a batch, so no other peer can use up its quota.
 	frame, isStorable := w.decodeFrame(encoded)
-	if !isStorable || frame.Batch.Header.Source != sender {
+	if !isStorable {
 		return false
 	}
 	received, isAuthentic := w.parseFrame(sender, frame)
-	return isAuthentic && w.chargeQuota(frame.Batch.Header) && w.queueBatch(received)
+	return isAuthentic && w.chargeQuota(sender, frame.Batch.Header) && w.queueBatch(received)
 }
 
-// chargeQuota reports whether header fits twice this worker's share of its source's quota. An
-// honest source spreads its batches evenly. The machine applies the exact quotas after the body is stored.
-func (w *Worker) chargeQuota(header protocol.BatchHeader) bool {
-	window, key := w.window.Load(), labelSource{header.Label, header.Source}
+// chargeQuota reports whether header fits twice this worker's share of one source's quota, with the other
+// batches of sender. An honest peer spreads them evenly. The machine applies the exact quotas after the body is stored.
+func (w *Worker) chargeQuota(sender int, header protocol.BatchHeader) bool {
+	window, key := w.window.Load(), labelSender{header.Label, sender}
 	fitsShare := func(count, quota int) bool { return count*len(w.layout.Workers) < 2*quota && count < quota }
 	w.usageMutex.Lock()
 	defer w.usageMutex.Unlock()
@@ -105,7 +107,7 @@ func (w *Worker) chargeQuota(header protocol.BatchHeader) bool {
 		!fitsShare(used.batchCount, window.GetMaxBatchCount(header.Label)) {
 		return false
 	}
-	w.usage[key] = sourceUsage{used.submissionCount + header.Count, used.batchCount + 1}
+	w.usage[key] = senderUsage{used.submissionCount + header.Count, used.batchCount + 1}
 	return true
 }
 

@@ -49,6 +49,10 @@ func (c *cluster) startPool(disks ...*batchstore.Disk) *testPool {
 		p.workers = append(p.workers, StartWorker(layout, WorkerConfig{
 			Network: c.network.Network, Disk: disks[index], Distributor: caches[index].Distributor, Logger: slog.Default(),
 			GetClientKey: func(context.Context) string { return "" }, IsLinkCongested: func() bool { return false },
+			SendReply: func(_ context.Context, peer int, frame []byte) {
+				c.workerReplyCount.Add(1)
+				c.getNode(peer).ReceiveUnorderedFrame(1, frame)
+			},
 			Broadcast: func(frame []byte) {
 				for peer := 2; peer < len(c.nodes); peer++ {
 					go c.getNode(peer).ReceiveUnorderedFrame(1, frame)
@@ -164,15 +168,32 @@ func TestWorkerStoresOnlyValidBatchesWithinTheQuota(t *testing.T) {
 	if <-c.getNode(1).evidence; c.getNode(1).IsPending(invalid.IDs[0]) {
 		t.Error("the invalid batch is stored")
 	}
-	batch, takenCount := c.network.NewBatch(2, submissions[1:]), 0
-	if worker.ReceiveFrame(3, encodeFrame(batch)) {
-		t.Error("the worker has taken a batch from another peer than its source")
+	// Peer 3 relays batches of source 2, and cannot use up the quota of that source. Its invalid batch counts too.
+	for _, test := range []struct{ sender, expectedCount int }{{3, maxRoundSize/2 - 1}, {2, maxRoundSize / 2}} {
+		batch, takenCount := c.network.NewBatch(2, submissions[1:]), 0
+		for ; worker.ReceiveFrame(test.sender, encodeFrame(batch)) && takenCount <= maxRoundSize; takenCount++ {
+			batch = c.network.NewChildBatch(batch, submissions[1:])
+		}
+		if takenCount != test.expectedCount {
+			t.Errorf("%+v: one of four workers has taken %d submissions", test, takenCount)
+		}
 	}
-	for ; worker.ReceiveFrame(2, encodeFrame(batch)) && takenCount <= maxRoundSize; takenCount++ {
-		batch = c.network.NewChildBatch(batch, submissions[1:])
-	}
-	if takenCount != maxRoundSize/2 {
-		t.Errorf("one of four workers has taken %d submissions of a source, expected %d", takenCount, maxRoundSize/2)
+}
+
+func TestHolderAnswersAFetchUnlessItNeedsTheOrder(t *testing.T) {
+	for allowsAnyOrder, expectedCount := range map[bool]int64{true: 1, false: 0} {
+		c := newCluster(t, 3)
+		worker, batch := c.startPool(c.openDisks(2)...).workers[0], c.network.NewBatch(2, c.network.GenerateSubmissions(1, 3))
+		c.getNode(2).stop()
+		c.dropsMessages.Store(true)
+		worker.ReceiveFrame(2, encodeFrame(batch))
+		c.waitUntil("the batch is stored", func() bool { return c.getNode(1).IsPending(batch.IDs[0]) })
+		request := intake.FetchRequest{Tip: roundrecord.NewTip(batch.Header), AllowsAnyOrder: allowsAnyOrder}
+		c.getNode(1).runStep(func(m *intake.Machine) { m.HandleMessage(3, request) })
+		c.waitUntil("the peer has the batch", func() bool { return c.getNode(3).IsPending(batch.IDs[0]) })
+		if count := c.workerReplyCount.Load(); count != expectedCount {
+			t.Errorf("allowsAnyOrder %t: workers sent %d replies, expected %d", allowsAnyOrder, count, expectedCount)
+		}
 	}
 }
 

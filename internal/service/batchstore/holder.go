@@ -24,6 +24,11 @@ func (d *Disk) ServeReads(mux *pool.Mux) {
 	listMethod.Handle(mux, func(context.Context, pool.Empty) ([]Key, error) { return d.listKeys(), nil })
 }
 
+// ReadBody returns the body with key from the disk of worker.
+func ReadBody(ctx context.Context, worker pool.Member, key Key) ([]byte, error) {
+	return readMethod.Call(ctx, worker, key)
+}
+
 // Holder is a worker's disk in one layout.
 type Holder struct {
 	disk   *Disk

@@ -84,6 +84,8 @@ func (l *Locator) AddHolders(layout *pool.Layout, holders Holders, keys ...Key) 
 	for index := 0; index < len(keys) && layout == l.layout; index++ {
 		l.holders[keys[index]] |= holders
 	}
+	// A peer may have supplied a lost body to a worker.
+	maps.DeleteFunc(l.missing, func(tip roundrecord.Tip, _ struct{}) bool { return l.holders[l.remote[tip]] != 0 })
 }
 
 // HasAllBodies reports whether the operator can supply each batch that an unpublished round can take.
@@ -126,6 +128,21 @@ func (l *Locator) ListMissing(maxCount int) (tips []roundrecord.Tip) {
 		tips = append(tips, tip)
 	}
 	return tips
+}
+
+// FindHolder returns a worker that has the body of the stored batch tip, or a nil layout if none is known.
+func (l *Locator) FindHolder(tip roundrecord.Tip) (layout *pool.Layout, index int) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	key, isRemote := l.remote[tip]
+	if holders := l.holders[key]; isRemote && holders != 0 {
+		// The hash spreads the bodies over their holders.
+		if tip.Hash[0]%2 == 0 {
+			return l.layout, bits.Len64(uint64(holders)) - 1
+		}
+		return l.layout, bits.TrailingZeros64(uint64(holders))
+	}
+	return nil, 0
 }
 
 // ReadBody returns the body of the stored batch tip, wherever it is.

@@ -20,6 +20,8 @@ type fixture struct {
 	networkID   protocol.Hash
 	distributor *Distributor
 	workers     []*Worker
+	// holders has the worker whose disk has a body, by its hash.
+	holders map[protocol.Hash]int
 	// movedRowCount is the number of rows that workers have read from each other.
 	movedRowCount atomic.Int64
 }
@@ -56,6 +58,12 @@ func (f *fixture) openList(round uint64, batches ...Batch) (lists []*List, ids [
 		}
 		return nil
 	}}
+	set.NetworkID, set.FindHolder = f.networkID, func(batch int) (*pool.Layout, int) {
+		if holder, isStored := f.holders[batches[batch].BodyHash]; isStored {
+			return f.distributor.layout, holder
+		}
+		return nil, 0
+	}
 	for _, batch := range batches {
 		ids = append(ids, cryptotest.Must(roundrecord.DecodeIDs(batch.IDs))...)
 	}
@@ -71,7 +79,7 @@ func (f *fixture) openList(round uint64, batches ...Batch) (lists []*List, ids [
 			}
 			isTaken[row] = true
 		}
-		set.Batches = append(set.Batches, protocol.BatchHeader{Body: batch.BodyHash})
+		set.Batches = append(set.Batches, protocol.BatchHeader{Label: batch.Label, Body: batch.BodyHash})
 		set.IDs, set.Rows = append(set.IDs, batch.IDs), append(set.Rows, batchRows)
 	}
 	set.RowCount = len(ids)

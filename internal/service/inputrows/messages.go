@@ -10,6 +10,7 @@ import (
 	"encoding/binary"
 
 	"petrel.example/petrel/internal/pool"
+	"petrel.example/petrel/internal/service/batchstore"
 	"petrel.example/petrel/protocol"
 )
 
@@ -18,6 +19,7 @@ const (
 	flushMethod  pool.Method[pool.Empty, pool.Empty]   = "inputrows.flush"
 	pinMethod    pool.Method[pinRequest, []int32]      = "inputrows.pin"
 	stageMethod  pool.Method[stageRequest, pool.Empty] = "inputrows.stage"
+	relayMethod  pool.Method[relayRequest, pool.Empty] = "inputrows.relay"
 	orderMethod  pool.Method[orderRequest, pool.Empty] = "inputrows.order"
 	readMethod   pool.Method[readRequest, rows]        = "inputrows.read"
 	closeMethod  pool.Method[ListID, pool.Empty]       = "inputrows.close"
@@ -82,11 +84,25 @@ type pinRequest struct {
 	BodyHashes []protocol.Hash // Of each batch of the input set, or zero.
 }
 
-// stageRequest gives a list the rows of batches that the coordinator has read from its store.
+// stageRequest gives a list the rows of batches that a process has read from its disk.
 type stageRequest struct {
 	List    ListID
 	Batches []int32 // Indexes in pinRequest.BodyHashes.
 	Rows    []rows  // Parallel to Batches.
+}
+
+// relayRequest has a worker stage batches of its own disk.
+type relayRequest struct {
+	List      ListID
+	NetworkID protocol.Hash
+	Batches   []relayedBatch
+}
+
+type relayedBatch struct {
+	_      struct{} `cbor:",toarray"`
+	Batch  int      // An index in pinRequest.BodyHashes.
+	Key    batchstore.Key
+	Owners []byte // Of each submission.
 }
 
 // orderRequest completes a list.

@@ -1,11 +1,8 @@
 package inputrows
 
 import (
-	"bytes"
 	"context"
-	"fmt"
 	"slices"
-	"sync"
 	"sync/atomic"
 
 	"petrel.example/petrel/internal/crypto/partition"
@@ -17,21 +14,21 @@ import (
 // NoRow marks a submission that the input set excludes or takes from another batch.
 const NoRow = -1
 
-// stageSize is the size of the stored submissions that one call gives to a worker.
-const stageSize = 1 << 20
-
 var lastListNumber atomic.Uint64
 
 // InputSet tells which submission is each row of a list.
 type InputSet struct {
-	Round    uint64
-	RowCount int
-	Batches  []protocol.BatchHeader
+	NetworkID protocol.Hash
+	Round     uint64
+	RowCount  int
+	Batches   []protocol.BatchHeader
 	// IDs has the encoded IDs of each batch. Rows[b][i] is the row of ID i of batch b, or NoRow.
 	IDs  [][]byte
 	Rows [][]int32
 	// IsFiltered says that IDs, Rows and ReadBodies have only some submissions of a batch, and so do not match the cache.
 	IsFiltered bool
+	// FindHolder is batchstore.Locator.FindHolder for an index in Batches.
+	FindHolder func(batch int) (*pool.Layout, int)
 	// ReadBodies calls visit concurrently with the body of each of batches, which are indexes
 	// in Batches. A body is valid only during the call.
 	ReadBodies func(ctx context.Context, batches []int, visit func(batch int, body []byte) error) error
@@ -145,64 +142,4 @@ func (o *opening) findOwner(row int32) int {
 		return 0
 	}
 	return o.ranges.FindOwner(int(row))
-}
-
-// stageQueue collects the stored rows of one range until they fill a call.
-type stageQueue struct {
-	mutex   sync.Mutex
-	request stageRequest
-	size    int
-}
-
-// addRows returns the request to send now, which may be empty.
-func (q *stageQueue) addRows(batch int, added rows) (due stageRequest) {
-	q.mutex.Lock()
-	defer q.mutex.Unlock()
-	q.request.Batches, q.request.Rows = append(q.request.Batches, int32(batch)), append(q.request.Rows, added)
-	if q.size += len(added.Body); q.size >= stageSize {
-		due, q.request, q.size = q.request, stageRequest{}, 0
-	}
-	return due
-}
-
-// stageBatches reads batches from the store, and sends each of their rows to its owner.
-func (o *opening) stageBatches(ctx context.Context, batches []int) error {
-	queues := make([]stageQueue, len(o.locations))
-	send := func(owner int, request stageRequest) (err error) {
-		if request.List = o.id; len(request.Batches) > 0 {
-			_, err = stageMethod.Call(ctx, o.layout.Workers[owner], request)
-		}
-		return err
-	}
-	err := o.ReadBodies(ctx, batches, func(batch int, body []byte) error {
-		if len(body) != len(o.Rows[batch])*protocol.SubmissionSize {
-			return fmt.Errorf("batch %s has %d bytes for %d IDs", o.Batches[batch].Hash(), len(body), len(o.Rows[batch]))
-		}
-		owners := o.listOwners(batch)
-		o.locateRows(batch, owners)
-		for owner, part := range splitRows(rows{IDs: o.IDs[batch], Body: body}, owners, len(queues)) {
-			if part.countRows() == 0 {
-				continue
-			}
-			if err := send(owner, queues[owner].addRows(batch, part)); err != nil {
-				return err
-			}
-		}
-		return nil
-	})
-	for owner := 0; err == nil && owner < len(queues); owner++ {
-		err = send(owner, queues[owner].request)
-	}
-	return err
-}
-
-// listOwners returns the owner of each submission of batch, or noHolder for one without a row.
-func (o *opening) listOwners(batch int) []byte {
-	owners := bytes.Repeat([]byte{noHolder}, len(o.Rows[batch]))
-	for index, row := range o.Rows[batch] {
-		if row != NoRow {
-			owners[index] = byte(o.findOwner(row))
-		}
-	}
-	return owners
 }

@@ -7,6 +7,7 @@ import (
 
 	"petrel.example/petrel/internal/crypto/cryptotest"
 	"petrel.example/petrel/internal/roundrecord"
+	"petrel.example/petrel/internal/service/batchstore"
 	"petrel.example/petrel/protocol"
 )
 
@@ -24,6 +25,36 @@ func (f *fixture) addRandomBatches(label byte, count int) (batches []Batch) {
 	return batches
 }
 
+func (f *fixture) requireRows(lists []*List, ids []protocol.SubmissionID) {
+	for _, list := range lists {
+		for position := range list.positions {
+			if row := list.numbering.GetRow(position); list.getSubmission(position).ID(f.networkID) != ids[row] {
+				f.t.Fatalf("row %d has another submission", row)
+			}
+		}
+	}
+}
+
+// The coordinator of the fixture fails to read any body.
+func TestHoldersSendEvictedRowsToTheirOwners(t *testing.T) {
+	f := newFixture(t, protocol.Hash{1}, 3)
+	batches := f.addRandomBatches(1, 32_000)
+	f.holders = map[protocol.Hash]int{}
+	var holders []*batchstore.Holder
+	for _, worker := range f.workers {
+		disk := cryptotest.Must(batchstore.OpenDisk(t.TempDir(), func(err error) { t.Error(err) }))
+		defer disk.Close()
+		holders = append(holders, batchstore.StartHolder(worker.layout, disk, nil))
+	}
+	for index, batch := range batches[10:] {
+		body := batchstore.Body{Key: batchstore.Key{Label: batch.Label, BodyHash: batch.BodyHash}, Data: batch.Body}
+		cryptotest.Must(holders[index%3].StoreBodies(t.Context(), []batchstore.Body{body}))
+		f.holders[batch.BodyHash] = index % 3
+		f.distributor.Evict(0, []protocol.Hash{batch.BodyHash})
+	}
+	f.requireRows(f.openList(1, append(batches, batches[20])...))
+}
+
 // Late submissions of the previous label come first, and so shift every predicted row.
 func TestIDsPredictMostOwners(t *testing.T) {
 	const rowCount = 100_000
@@ -33,13 +64,7 @@ func TestIDsPredictMostOwners(t *testing.T) {
 			worker.sums.takeSum(2)
 		}
 		lists, ids := f.openList(2, slices.Concat(f.addRandomBatches(1, lateCount), f.addRandomBatches(2, rowCount-lateCount))...)
-		for _, list := range lists {
-			for position := range list.positions {
-				if row := list.numbering.GetRow(position); list.getSubmission(position).ID(protocol.Hash{}) != ids[row] {
-					t.Fatalf("row %d has another submission", row)
-				}
-			}
-		}
+		f.requireRows(lists, ids)
 		movedFraction := float64(f.movedRowCount.Load()) / rowCount
 		if t.Logf("%d late rows: %.3f of the rows moved", lateCount, movedFraction); movedFraction > maxMovedFraction {
 			t.Errorf("expected at most %.2f", maxMovedFraction)

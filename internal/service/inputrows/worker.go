@@ -49,6 +49,7 @@ func StartWorker(layout *pool.Layout) *Worker {
 	updateMethod.Handle(layout.Mux, w.applyUpdate)
 	pinMethod.Handle(layout.Mux, w.pinChunks)
 	stageMethod.Handle(layout.Mux, w.stageRows)
+	relayMethod.Handle(layout.Mux, w.relayBatches)
 	orderMethod.Handle(layout.Mux, w.orderRows)
 	readMethod.Handle(layout.Mux, w.readRows)
 	closeMethod.Handle(layout.Mux, w.closeList)

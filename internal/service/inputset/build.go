@@ -17,6 +17,7 @@ const locationBlockSize = 4096
 // inputSet is an immutable input set. The submissions' bytes stay in its source.
 type inputSet struct {
 	intake.InputSetBuilt
+	networkID   protocol.Hash
 	source      *batchSource
 	ids         []protocol.SubmissionID
 	previousIDs []protocol.SubmissionID
@@ -84,7 +85,8 @@ func (s *Service) buildInputSet(job intake.BuildInputSet, previous *inputSet) (*
 	built := job.NewResult(ids, roundrecord.ComputeIDRoot(ids))
 	s.buffers.previousRowCount.Store(int64(len(locations)))
 	set := &inputSet{InputSetBuilt: built, source: s.source, batchIDs: batchIDs, ids: ids, previousIDs: previous.ids,
-		batches: job.Batches, tips: tips, rows: rows, filter: filter, hasRemainder: hasRemainder, list: new(sharedList)}
+		batches: job.Batches, tips: tips, rows: rows, filter: filter, hasRemainder: hasRemainder, list: new(sharedList),
+		networkID: job.Configuration.Network().ID}
 	set.columnsWritten, set.setColumnsWritten = context.WithCancel(context.Background())
 	return set, nil
 }

@@ -106,7 +106,8 @@ func (s *Service) leaseList(ctx context.Context, set *inputSet) (id inputrows.Li
 	if lease == nil || lease.userCount == 0 || lease.distributor != distributor {
 		id, err = distributor.OpenList(ctx, inputrows.InputSet{
 			Round: set.Round, RowCount: set.Count, Batches: set.batches, IDs: set.batchIDs, Rows: set.rows,
-			IsFiltered: set.filter != nil, ReadBodies: set.readBodies,
+			IsFiltered: set.filter != nil, ReadBodies: set.readBodies, NetworkID: set.networkID,
+			FindHolder: func(batch int) (*pool.Layout, int) { return s.config.Bodies.FindHolder(set.tips[batch]) },
 		})
 		if err != nil {
 			return id, nil, err

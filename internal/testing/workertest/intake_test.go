@@ -27,10 +27,10 @@ type intakeCluster struct {
 	receipts []protocol.SubmissionID
 }
 
-func startIntakeCluster(t *testing.T, roundDuration time.Duration, workerCounts ...int) *intakeCluster {
+func startIntakeCluster(t *testing.T, workerCounts ...int) *intakeCluster {
 	t.Parallel()
 	parameters := clustertest.NewParameters()
-	parameters.RoundDuration = roundDuration
+	parameters.RoundDuration = 20 * time.Second
 	c := &intakeCluster{Cluster: clustertest.NewCluster(t, 3, parameters, workerCounts...)}
 	startProcesses(c.Cluster)
 	entries, err := c.ListEntries()
@@ -89,13 +89,15 @@ func countLANBytes(c *clustertest.Cluster, operator int) float64 {
 	return listSamples(metrics, "petrel_lan_sent_bytes_total")[0] + listSamples(metrics, "petrel_lan_received_bytes_total")[0]
 }
 
-// The load must end before the first cutoff. A load that crosses a cutoff exceeds the limit: see journal/pool-intake.md.
 func TestCoordinatorMovesUnder100BytesARow(t *testing.T) {
 	const requestCount, requestSize = 60, 400
-	c := startIntakeCluster(t, 60*time.Second, 2)
+	c := startIntakeCluster(t, 2)
 	c.submitRequests(6, 1) // The workers connect to their peers' with their first batch.
-	before := countLANBytes(c.Cluster, 1)
-	c.submitRequests(requestCount, requestSize)
+	before, cutoff := countLANBytes(c.Cluster, 1), c.Network.Cutoff(c.label)
+	// However fast the machine is, the second half of the load runs across the cutoff.
+	c.submitRequests(requestCount/2, requestSize)
+	time.Sleep(time.Until(cutoff.Add(-300 * time.Millisecond)))
+	c.submitRequests(requestCount/2, requestSize)
 	c.requirePublication(1)
 	rowSize := (countLANBytes(c.Cluster, 1) - before) / (requestCount * requestSize)
 	if t.Logf("the coordinator sent and received %.1f LAN bytes a row", rowSize); rowSize >= 100 {
@@ -105,7 +107,7 @@ func TestCoordinatorMovesUnder100BytesARow(t *testing.T) {
 
 // No operator has a complete copy of the batches on any one worker.
 func TestReceiptsSurviveTheLossOfADiskAtEveryOperator(t *testing.T) {
-	c := startIntakeCluster(t, 20*time.Second, 3)
+	c := startIntakeCluster(t, 3)
 	c.submitRequests(30, 5)
 	for operator := 1; operator <= 3; operator++ {
 		c.destroyWorkers(localcluster.ProcessID{Operator: operator, Worker: operator})
@@ -114,7 +116,7 @@ func TestReceiptsSurviveTheLossOfADiskAtEveryOperator(t *testing.T) {
 }
 
 func TestOperatorSignsOnlyWhileItHasItsBodies(t *testing.T) {
-	c := startIntakeCluster(t, 20*time.Second, 2, 0, 0)
+	c := startIntakeCluster(t, 2, 0, 0)
 	c.submitRequests(12, 5)
 	c.KillOperators(2)
 	c.destroyWorkers(c.ListWorkers(1)...)
@@ -135,7 +137,7 @@ func TestOperatorSignsOnlyWhileItHasItsBodies(t *testing.T) {
 }
 
 func TestRemovedWorkersHandOverTheirBatches(t *testing.T) {
-	c := startIntakeCluster(t, 20*time.Second, 1)
+	c := startIntakeCluster(t, 1)
 	c.submitRequests(12, 5)
 	for operator := 1; operator <= 3; operator++ {
 		runPetrel(t, 0, "operator", "remove-worker", "--dir", c.GetOperatorDirectory(operator), "worker-1")
@@ -147,7 +149,7 @@ func TestRemovedWorkersHandOverTheirBatches(t *testing.T) {
 }
 
 func TestWorkerServesTheWholeAPI(t *testing.T) {
-	c := startIntakeCluster(t, 20*time.Second, 1, 0, 0)
+	c := startIntakeCluster(t, 1, 0, 0)
 	entries, err := c.ListEntries()
 	c.RequireSuccess(err)
 	getStatusCode := func(ctx context.Context, path string) int {
