@@ -224,7 +224,10 @@ func (r *record) isRecoveringThroughout(a attempt) bool {
 
 func (r *record) checkAttempts(label int) {
 	for _, a := range r.rounds[label].attempts {
-		if elapsed := a.end.Sub(a.start); elapsed > replyLimit && a.status != statusConnectionError && r.getResponsiveTime(a) > replyLimit {
+		// Only coordinators are probed, so nothing else shows that a worker was paused.
+		mayBePaused := a.isAtWorker && r.hasFault(a.operator, a.start, a.end)
+		elapsed := a.end.Sub(a.start)
+		if elapsed > replyLimit && a.status != statusConnectionError && !mayBePaused && r.getResponsiveTime(a) > replyLimit {
 			r.addViolation("reply", "operator %d kept answering /readyz, but held a submission with label %d for %v (status %d)",
 				a.operator, label, elapsed.Round(10*time.Millisecond), a.status)
 		}
@@ -235,7 +238,7 @@ func (r *record) checkAttempts(label int) {
 				r.addViolation("unready", "operator %d gave a receipt for label %d while /readyz answered recovering", a.operator, label)
 			}
 		case statusTimeout:
-			if r.hasOnlyStatuses(a.operator, a.start, a.end, http.StatusServiceUnavailable) {
+			if !mayBePaused && r.hasOnlyStatuses(a.operator, a.start, a.end, http.StatusServiceUnavailable) {
 				r.addViolation("P4", "operator %d answered /readyz with 503, but let a submission with label %d time out", a.operator, label)
 			}
 		case http.StatusGone:

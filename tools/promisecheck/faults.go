@@ -1,6 +1,6 @@
 package main
 
-// This file holds the schedule of the injected faults, which alone can excuse a late round.
+// This file holds the schedule of the injected faults, which alone can excuse a late round or a silent worker.
 
 import (
 	"fmt"
@@ -34,6 +34,12 @@ func readFaults(path string, operatorCount int) (faults []fault, err error) {
 		faults = append(faults, fault{operator, time.UnixMilli(int64(start * 1000)), time.UnixMilli(int64(end * 1000))})
 	}
 	return faults, nil
+}
+
+func (r *record) hasFault(operator int, start, end time.Time) bool {
+	return slices.ContainsFunc(r.faults, func(f fault) bool {
+		return f.operator == operator && f.start.Before(end) && f.end.After(start)
+	})
 }
 
 // getDeadline returns the end of the first publicationLimit after the round's cutoff in which, at each moment, a quorum has no fault.

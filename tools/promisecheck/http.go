@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"math/rand/v2"
 	"net"
 	"net/http"
 	"strconv"
@@ -52,14 +53,29 @@ func (t timerResetter) Write(data []byte) (int, error) {
 }
 
 // roundTrip makes one request, which fails after timeout without progress.
-func (e *endpoint) roundTrip(method, path string, body []byte, timeout time.Duration) (result response) {
+func (e *endpoint) roundTrip(method, path string, body []byte, timeout time.Duration) response {
+	return e.sendRequest(method, e.url+path, body, timeout)
+}
+
+// postSubmission sends body to one of workers at random, or to the operator if it has none.
+func (e *endpoint) postSubmission(body []byte, workers []string) response {
+	url := e.url
+	if len(workers) > 0 {
+		url = "http://" + workers[rand.N(len(workers))]
+	}
+	result := e.sendRequest(http.MethodPost, url+"/v1/submissions", body, requestTimeout)
+	result.isAtWorker = len(workers) > 0
+	return result
+}
+
+func (e *endpoint) sendRequest(method, url string, body []byte, timeout time.Duration) (result response) {
 	ctx, cancel := context.WithCancel(context.Background())
 	defer cancel()
 	timer := time.AfterFunc(timeout, cancel)
 	defer timer.Stop()
 	result.operator, result.start = e.operator, time.Now()
 	var reply *http.Response
-	request, err := http.NewRequestWithContext(ctx, method, e.url+path, bytes.NewReader(body))
+	request, err := http.NewRequestWithContext(ctx, method, url, bytes.NewReader(body))
 	if err == nil {
 		request.Header.Set("Content-Type", "application/octet-stream")
 		reply, err = e.transport.RoundTrip(request)

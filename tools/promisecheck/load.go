@@ -127,7 +127,7 @@ func (r *recorder) sendSubmission(kind string, s *submission, body []byte) {
 		hedge, endHedge := context.WithTimeout(context.Background(), hedgeDelay)
 		r.tasks.Go(func() {
 			defer endHedge()
-			result := e.roundTrip(http.MethodPost, "/v1/submissions", body, requestTimeout)
+			result := e.postSubmission(body, r.entries[e.operator])
 			<-e.submitSlots
 			r.logRequest(result, fmt.Sprintf("%s %d/%d", kind, label, s.index))
 			if r.recordAttempt(s, result) {

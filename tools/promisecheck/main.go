@@ -32,9 +32,11 @@ const (
 
 type options struct {
 	petrelPath, networkPath, issuerKeyPath, logPath, faultsPath string
-	roundCount, rate, verifyInterval                            int
-	submissionCounts                                            []int
-	overrun, catchUpTimeout                                     time.Duration
+	// entries has the HOST:PORT of the API of each worker, by operator.
+	entries                          map[int][]string
+	roundCount, rate, verifyInterval int
+	submissionCounts                 []int
+	overrun, catchUpTimeout          time.Duration
 }
 
 // recorder fills a record from a running network.
@@ -62,6 +64,13 @@ func main() {
 	flag.StringVar(&o.issuerKeyPath, "issuer-key", "issuer.key", "the issuer's key file")
 	flag.StringVar(&o.logPath, "log", "requests.log.gz", "the output file, with a line for each request, header and submission")
 	flag.StringVar(&o.faultsPath, "faults", os.DevNull, "the injected faults, read at the end: lines of OPERATOR START END, in Unix seconds")
+	flag.Func("entries", "send submissions to the workers in `FILE`, such as the entries.json of cluster init", func(path string) error {
+		text, err := os.ReadFile(path)
+		if err != nil {
+			return err
+		}
+		return json.Unmarshal(text, &o.entries)
+	})
 	flag.IntVar(&o.roundCount, "rounds", 30, "rounds with load; two more are checked after them")
 	flag.Func("submissions", "comma-separated `counts` of submissions for successive labels, repeated in a cycle (default 60000)", func(text string) error {
 		return json.Unmarshal([]byte("["+text+"]"), &o.submissionCounts)

@@ -60,6 +60,7 @@ type attempt struct {
 	operator, status int
 	start, end       time.Time
 	hasRetryAfter    bool
+	isAtWorker       bool
 	sentCounts       [3]int   // The sentCount of the previous, the same and the next label when the response arrived.
 	awaiting         *problem // Set if the reason is awaiting_submissions.
 }
