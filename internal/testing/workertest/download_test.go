@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"fmt"
 	"io"
-	"net"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -12,8 +11,6 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
-
-	"github.com/pelletier/go-toml/v2"
 
 	"petrel.example/petrel/client"
 	"petrel.example/petrel/internal/crypto/partition"
@@ -35,35 +32,9 @@ func (c *byteCounter) Write(data []byte) (int, error) {
 // meterCoordinatorAPI puts a relay between the workers of operator 1 and their coordinator_api,
 // whose bytes the coordinator's LAN metrics do not include.
 func meterCoordinatorAPI(c *clustertest.Cluster, counter *byteCounter) {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	c.RequireSuccess(err)
-	c.T.Cleanup(func() { listener.Close() })
-	copyBytes := func(destination, source net.Conn) {
-		io.Copy(destination, io.TeeReader(source, counter))
-		destination.Close()
-	}
-	go func() {
-		for {
-			worker, err := listener.Accept()
-			if err != nil {
-				return
-			}
-			coordinator, err := net.Dial("tcp", strings.TrimPrefix(c.FormatURL(1, ""), "http://"))
-			if err != nil {
-				worker.Close()
-				continue
-			}
-			go copyBytes(worker, coordinator)
-			go copyBytes(coordinator, worker)
-		}
-	}()
+	address := startRelay(c, strings.TrimPrefix(c.FormatURL(1, ""), "http://"), counter)
 	for _, worker := range c.ListWorkers(1) {
-		directory, err := operatordir.OpenWorker(c.GetDirectory(worker))
-		c.RequireSuccess(err)
-		directory.Config.CoordinatorAPI = "http://" + listener.Addr().String()
-		text, err := toml.Marshal(directory.Config)
-		c.RequireSuccess(err)
-		c.RequireSuccess(os.WriteFile(directory.GetPath(operatordir.WorkerConfigName), text, 0o644))
+		editWorkerConfig(c, worker, func(config *operatordir.WorkerConfig) { config.CoordinatorAPI = "http://" + address })
 	}
 }
 

@@ -1,9 +1,13 @@
 package workertest
 
 import (
+	"context"
 	"errors"
+	"flag"
 	"fmt"
+	"regexp"
 	"slices"
+	"strconv"
 	"testing"
 	"time"
 
@@ -15,12 +19,16 @@ import (
 // heartbeatDelay is the time in which peers learn that an operator is ready again.
 const heartbeatDelay = time.Second
 
-// startCluster runs three operators. The first has workerCount workers.
-func startCluster(t *testing.T, workerCount int) *clustertest.Cluster {
+// newCluster has three operators. The first has workerCount workers.
+func newCluster(t *testing.T, workerCount int) *clustertest.Cluster {
 	t.Parallel()
 	parameters := clustertest.NewParameters()
 	parameters.RoundDuration = 4 * time.Second
-	c := clustertest.NewCluster(t, 3, parameters, workerCount, 0, 0)
+	return clustertest.NewCluster(t, 3, parameters, workerCount, 0, 0)
+}
+
+func startCluster(t *testing.T, workerCount int) *clustertest.Cluster {
+	c := newCluster(t, workerCount)
 	startProcesses(c)
 	return c
 }
@@ -51,31 +59,105 @@ func waitForMixing(c *clustertest.Cluster) {
 	})
 }
 
-func TestLostWorkerLosesNoReceipt(t *testing.T) {
-	// A small round has one range, which the first worker owns.
-	victim := localcluster.ProcessID{Operator: 1, Worker: 1}
-	for name, isPaused := range map[string]bool{"killed": false, "paused": true} {
-		t.Run(name, func(t *testing.T) {
-			c := startCluster(t, 2)
-			load := c.StartLoad(clustertest.NewWorkload())
-			process := c.FindProcess(victim)
-			waitForMixing(c)
-			if isPaused {
-				c.RequireSuccess(process.Pause())
-			} else {
-				process.Kill()
-			}
-			waitForStates(c, 1, wire.WorkerDisconnected, wire.WorkerActive)
-			interrupted := c.WaitForRound(1, c.Client.GetOpenRound()-1)
-			requireNextShuffle(c, c.Network.OpenRound(interrupted.PublishedAt.Add(heartbeatDelay)))
+// checkWholePool returns nil if operator is ready, and all its workers are active.
+func checkWholePool(c *clustertest.Cluster, operator int) error {
+	ctx, cancel := context.WithTimeout(c.T.Context(), time.Second)
+	defer cancel()
+	status, err := c.Client.GetOperator(operator).GetStatus(ctx)
+	if err != nil {
+		return err
+	}
+	isInactive := func(worker wire.WorkerStatus) bool { return worker.State != wire.WorkerActive }
+	if status.State != wire.StateReady || slices.ContainsFunc(status.Workers, isInactive) {
+		return fmt.Errorf("state %s with reason %q and workers %+v", status.State, status.Reason, status.Workers)
+	}
+	return nil
+}
 
-			if isPaused {
-				c.RequireSuccess(process.Resume())
-			} else {
-				c.StartWorkers(victim)
+// intakePhase is the time before a cutoff. Each other phase is the event of operator 1 that starts it.
+const intakePhase = "intake"
+
+var (
+	phases = []string{
+		"shuffle_started", "input_set_built", "shuffled", "proved", "gate_opened", intakePhase, "slice_combined",
+		"closed", "header_signed",
+	}
+	usesAllPhases = flag.Bool("all-phases", false, "makes TestLostWorkerCostsOneShuffleAndNoReceipt try each fault in each phase")
+)
+
+// waitForPhase returns the round in which operator 1 has just reached phase.
+func waitForPhase(c *clustertest.Cluster, phase string) (round uint64) {
+	round = c.Client.GetOpenRound()
+	if phase == intakePhase {
+		round++
+		time.Sleep(time.Until(c.Network.Cutoff(round).Add(-200 * time.Millisecond)))
+		return round
+	}
+	offset := len(c.ReadLog(1))
+	pattern := regexp.MustCompile(`round=(\d+) event=` + phase + ` operator=[01]\n`)
+	clustertest.WaitUntil(c.T, time.Millisecond, func() error {
+		match := pattern.FindSubmatch(c.ReadLog(1)[offset:])
+		if match == nil {
+			return fmt.Errorf("operator 1 has not logged the event %s", phase)
+		}
+		round, _ = strconv.ParseUint(string(match[1]), 10, 64)
+		return nil
+	})
+	return round
+}
+
+// listLayoutTimes returns when each layout of operator 1 started.
+func listLayoutTimes(c *clustertest.Cluster) (startTimes []time.Time) {
+	for _, match := range regexp.MustCompile(`time=(\S+) level=INFO msg="layout started"`).FindAllSubmatch(c.ReadLog(1), -1) {
+		startTime, err := time.Parse(time.RFC3339, string(match[1]))
+		c.RequireSuccess(err)
+		startTimes = append(startTimes, startTime)
+	}
+	return startTimes
+}
+
+// A silent worker is lost after 5 s, which can span two of these short rounds. The round that is running then
+// may lack the operator's shuffle, and the next one must have it, although the worker is still damaged.
+func TestLostWorkerCostsOneShuffleAndNoReceipt(t *testing.T) {
+	t.Parallel()
+	for index, name := range []string{"kill", "pause", "cut", "power loss", "old disk", "empty disk"} {
+		t.Run(name, func(t *testing.T) {
+			c := newCluster(t, 2)
+			// A small round has one range, which the first worker owns.
+			v := newVictim(c, localcluster.ProcessID{Operator: 1, Worker: 1})
+			if name == "full disk" {
+				v.useSmallDisk(448)
 			}
-			waitForStates(c, 1, wire.WorkerActive, wire.WorkerActive)
-			requireNextShuffle(c, c.Client.GetOpenRound())
+			startProcesses(c)
+			workload := clustertest.NewWorkload()
+			workload.BurstRate, workload.BatchSize = 400, 10
+			load := c.StartLoad(workload)
+			waitForPhase(c, "slice_combined")
+			v.takeSnapshot()
+			testedPhases := phases[index:][:1]
+			if *usesAllPhases {
+				testedPhases = phases
+			}
+			for _, phase := range testedPhases {
+				t.Logf("phase %s", phase)
+				layoutCount := len(listLayoutTimes(c))
+				round := waitForPhase(c, phase)
+				repair := faults[name](v)
+				c.WaitUntil(func() error {
+					if len(listLayoutTimes(c)) == layoutCount {
+						return errors.New("no new layout has started")
+					}
+					return nil
+				})
+				interrupted := c.WaitForRound(1, max(round, c.Client.GetOpenRound()-1))
+				recoveryTime := slices.MaxFunc([]time.Time{interrupted.PublishedAt, listLayoutTimes(c)[layoutCount]}, time.Time.Compare)
+				requireNextShuffle(c, c.Network.OpenRound(recoveryTime.Add(heartbeatDelay)))
+
+				repair()
+				c.WaitUntil(func() error { return checkWholePool(c, 1) })
+				requireNextShuffle(c, c.Client.GetOpenRound())
+				c.VerifyTranscript(1, round)
+			}
 			load.Finish()
 		})
 	}
