@@ -262,7 +262,7 @@ func TestNewMonitorVerifiesTheLatestRoundBeforeALongHistory(t *testing.T) {
 
 	cluster.SetFaults(apitest.Faults{})
 	expected := fmt.Sprint("verified ", roundCount)
-	for round := range roundCount {
+	for round := range roundCount - 1 {
 		expected += fmt.Sprint(", verified ", round+1)
 	}
 	expectEvents(t, s.runCommand("", monitorOnce).expectExit(0), expected)

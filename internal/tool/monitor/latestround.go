@@ -30,7 +30,7 @@ func (n *followedNetwork) shouldPauseCatchUp(options Options) bool {
 }
 
 // queueLatestRound saves header, which is compared, if a long catch-up would delay its round. The state does
-// not record that round, so the catch-up verifies it again, and then checks that the chain leads to this header.
+// not record that round, so the catch-up checks that the chain leads to this header, and verifies it again.
 func (m *Monitor) queueLatestRound(n *followedNetwork, header protocol.SignedHeader) error {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
@@ -70,5 +70,6 @@ func (m *Monitor) recordLatestAttempt(n *followedNetwork, a *attempt) error {
 	case a.Err != nil:
 		return fmt.Errorf("round %d is not verified: %w", a.round, a.Err)
 	}
+	n.reportedRounds = append(n.reportedRounds, a.round)
 	return m.reportVerified(n, a)
 }

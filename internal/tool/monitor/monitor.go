@@ -96,6 +96,8 @@ type followedNetwork struct {
 	// latestAttempt, unless it is nil, waits to verify lastQueuedRound ahead of a catch-up.
 	latestAttempt   *attempt
 	lastQueuedRound uint64
+	// reportedRounds have had their EventVerified ahead of the catch-up.
+	reportedRounds []uint64
 }
 
 // Open locks and loads options.StateDirectory, or creates it. network is the network of the

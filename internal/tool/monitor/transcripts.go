@@ -252,7 +252,9 @@ func (m *Monitor) recordAttempt(n *followedNetwork, a *attempt) error {
 	if err := m.recordAmendments(n, a.Report.Configuration, header); err != nil {
 		return err
 	}
-	if err := m.reportVerified(n, a); err != nil {
+	if index := slices.Index(n.reportedRounds, a.round); index >= 0 && len(a.failure.reportedEvents) == 0 {
+		n.reportedRounds = slices.Delete(n.reportedRounds, index, index+1)
+	} else if err := m.reportVerified(n, a); err != nil {
 		return err
 	}
 	n.queueOtherTranscripts(a)
