@@ -1,8 +1,11 @@
 package partition
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
+	"encoding"
+	"fmt"
 	"io"
 	"slices"
 
@@ -22,101 +25,135 @@ type Content struct {
 	HashChunk func(index int) ([sha256.Size]byte, error)
 }
 
-func (c Content) locateChunk(index int) extent.Extent {
-	offset, length := contenthash.LocateChunk(c.Size, index)
-	return extent.Extent{Start: offset, End: offset + int64(length)}
+// fragment is the bytes of a chunk that one extent of the range owner has.
+type fragment struct {
+	extent.Extent
+	owner int
 }
 
-// listChunks returns the chunks that the range at index hashes, which are those that start in it,
-// and the bytes of those that it shares with other ranges.
-func (c Content) listChunks(index int) (chunks []int, shared extent.Set) {
-	for _, e := range c.Extents[index] {
-		for chunk := contenthash.CountChunks(e.Start); chunk < contenthash.CountChunks(e.End); chunk++ {
-			chunks = append(chunks, chunk)
-			if bytes := c.locateChunk(chunk); bytes.End > e.End {
-				shared = shared.Add(bytes)
+// listFragments returns the fragments of each chunk, in order.
+func (c Content) listFragments() [][]fragment {
+	chunks := make([][]fragment, contenthash.CountChunks(c.Size))
+	for owner, extents := range c.Extents {
+		for _, e := range extents {
+			for e.Start < e.End {
+				chunk := e.Start / contenthash.ChunkSize
+				end := min(e.End, (chunk+1)*contenthash.ChunkSize)
+				chunks[chunk] = append(chunks[chunk], fragment{extent.Extent{Start: e.Start, End: end}, owner})
+				e.Start = end
 			}
 		}
 	}
-	return chunks, shared
+	for _, fragments := range chunks {
+		slices.SortFunc(fragments, func(a, b fragment) int { return cmp.Compare(a.Start, b.Start) })
+	}
+	return chunks
 }
 
-func (c Content) readExtents(extents extent.Set) ([]byte, error) {
-	data := make([]byte, extents.GetSize())
-	rest := data
-	for _, e := range extents {
-		if count, err := c.Reader.ReadAt(rest[:e.GetSize()], e.Start); int64(count) < e.GetSize() {
-			return nil, err
-		}
-		rest = rest[e.GetSize():]
-	}
-	return data, nil
+// chunkHasher is one range's call of HashChunks.
+type chunkHasher struct {
+	Content
+	part   Part
+	chunks [][]fragment
+	// results has, for each chunk, the state of SHA-256 before or after this range's fragment, or the chunk's hash.
+	results [][]byte
 }
 
-// HashChunks returns in every range the concatenated hashes of all chunks of content.
-func (p Part) HashChunks(ctx context.Context, step string, content Content) (_ []byte, err error) {
-	chunks, shared, messages := make([][]int, p.CountRanges()), make([]extent.Set, p.CountRanges()), make([][]byte, p.CountRanges())
-	for k := range chunks {
-		chunks[k], shared[k] = content.listChunks(k)
-		if messages[k], err = content.readExtents(shared[k].Intersect(content.Extents[p.Index])); err != nil {
+// HashChunks returns in every range the concatenated hashes of all chunks of content. No byte leaves
+// its range: the owner of each fragment of a chunk passes the state of SHA-256 to the owner of the next.
+func (p Part) HashChunks(ctx context.Context, step string, content Content) ([]byte, error) {
+	h := chunkHasher{Content: content, part: p, chunks: content.listFragments()}
+	h.results = make([][]byte, len(h.chunks))
+	active := make([]int, len(h.chunks))
+	for chunk := range active {
+		active[chunk] = chunk
+	}
+	for depth := 0; len(active) > 0; depth++ {
+		own := slices.DeleteFunc(slices.Clone(active), func(chunk int) bool {
+			return h.chunks[chunk][depth].owner != p.Index
+		})
+		err := parallel.For(ctx, len(own), func(_, index int) error { return h.hashFragment(own[index], depth) })
+		active = slices.DeleteFunc(active, func(chunk int) bool { return len(h.chunks[chunk]) == depth+1 })
+		if err == nil && len(active) > 0 {
+			err = h.passStates(ctx, fmt.Sprint(step, "/states/", depth), active, depth)
+		}
+		if err != nil {
 			return nil, err
 		}
 	}
-	if messages, err = p.Exchange(ctx, step+"/bytes", messages); err != nil {
-		return nil, err
+	return h.gatherHashes(ctx, step+"/hashes")
+}
+
+// hashFragment adds the fragment at depth to the result of chunk.
+func (h *chunkHasher) hashFragment(chunk, depth int) (err error) {
+	fragments, state := h.chunks[chunk], sha256.New()
+	if len(fragments) == 1 {
+		hash, err := h.HashChunk(chunk)
+		h.results[chunk] = hash[:]
+		return err
 	}
-	fragments := splitMessages(messages, shared[p.Index], content.Extents)
-	ownHashes := make([]byte, len(chunks[p.Index])*sha256.Size)
-	err = parallel.For(ctx, len(chunks[p.Index]), func(_, position int) error {
-		chunk, target := chunks[p.Index][position], ownHashes[position*sha256.Size:][:sha256.Size]
-		if fragments[chunk] == nil {
-			hash, err := content.HashChunk(chunk)
-			copy(target, hash[:])
+	if depth > 0 {
+		if err := state.(encoding.BinaryUnmarshaler).UnmarshalBinary(h.results[chunk]); err != nil {
 			return err
 		}
-		state := sha256.New()
-		for _, f := range fragments[chunk] {
-			state.Write(f.data)
+	}
+	f := fragments[depth]
+	if _, err := io.CopyN(state, io.NewSectionReader(h.Reader, f.Start, f.GetSize()), f.GetSize()); err != nil {
+		return err
+	}
+	if depth == len(fragments)-1 {
+		h.results[chunk] = state.Sum(nil)
+	} else {
+		h.results[chunk], err = state.(encoding.BinaryMarshaler).MarshalBinary()
+	}
+	return err
+}
+
+// passStates moves the results of chunks from the owners of their fragments at depth to those of the next.
+func (h *chunkHasher) passStates(ctx context.Context, step string, chunks []int, depth int) error {
+	messages, counts := make([][]byte, h.part.CountRanges()), make([]int, h.part.CountRanges())
+	for _, chunk := range chunks {
+		sender, receiver := h.chunks[chunk][depth].owner, h.chunks[chunk][depth+1].owner
+		if sender == h.part.Index {
+			messages[receiver] = append(messages[receiver], h.results[chunk]...)
 		}
-		state.Sum(target[:0])
-		return nil
-	})
+		if receiver == h.part.Index {
+			counts[sender]++
+		}
+	}
+	messages, err := h.part.Exchange(ctx, step, messages)
+	if err != nil {
+		return err
+	}
+	messages = slices.Clone(messages)
+	for _, chunk := range chunks {
+		if sender := h.chunks[chunk][depth].owner; h.chunks[chunk][depth+1].owner == h.part.Index {
+			size := len(messages[sender]) / counts[sender] // All states have one size.
+			h.results[chunk], messages[sender] = messages[sender][:size], messages[sender][size:]
+			counts[sender]--
+		}
+	}
+	return nil
+}
+
+// gatherHashes takes each chunk's hash from the owner of its last fragment.
+func (h *chunkHasher) gatherHashes(ctx context.Context, step string) ([]byte, error) {
+	getOwner := func(chunk int) int { return h.chunks[chunk][len(h.chunks[chunk])-1].owner }
+	var ownHashes []byte
+	for chunk, hash := range h.results {
+		if getOwner(chunk) == h.part.Index {
+			ownHashes = append(ownHashes, hash...)
+		}
+	}
+	messages, err := h.part.Gather(ctx, step, ownHashes)
 	if err != nil {
 		return nil, err
 	}
-	if messages, err = p.Gather(ctx, step+"/hashes", ownHashes); err != nil {
-		return nil, err
-	}
-	hashes := make([]byte, contenthash.CountChunks(content.Size)*sha256.Size)
-	for k, message := range messages {
-		for position, chunk := range chunks[k] {
-			copy(hashes[chunk*sha256.Size:], message[position*sha256.Size:][:sha256.Size])
-		}
+	hashes, offsets := make([]byte, 0, len(h.chunks)*sha256.Size), make([]int, len(messages))
+	for chunk := range h.chunks {
+		owner := getOwner(chunk)
+		hashes = append(hashes, messages[owner][offsets[owner]:][:sha256.Size]...)
+		offsets[owner] += sha256.Size
 	}
 	return hashes, nil
-}
-
-// fragment is the bytes of a chunk that one extent has.
-type fragment struct {
-	offset int64
-	data   []byte
-}
-
-// splitMessages returns the fragments of each chunk in shared, in order. messages[k] has the bytes of extents[k] in shared.
-func splitMessages(messages [][]byte, shared extent.Set, extents []extent.Set) map[int][]fragment {
-	fragments := map[int][]fragment{}
-	for k, message := range messages {
-		for _, e := range shared.Intersect(extents[k]) {
-			for e.Start < e.End {
-				chunk := int(e.Start / contenthash.ChunkSize)
-				size := min(e.End, int64(chunk+1)*contenthash.ChunkSize) - e.Start
-				fragments[chunk] = append(fragments[chunk], fragment{e.Start, message[:size]})
-				message, e.Start = message[size:], e.Start+size
-			}
-		}
-	}
-	for _, list := range fragments {
-		slices.SortFunc(list, func(a, b fragment) int { return int(a.offset - b.offset) })
-	}
-	return fragments
 }
