@@ -43,11 +43,13 @@ type listScan struct {
 
 // scanFiles waits for the two lists of files, which can still be downloading and can be false.
 func (s *listScan) scanFiles(ctx context.Context, files fs.FS) error {
-	inputs, err := openList(files, protocol.InputsFile, protocol.SubmissionIDSize, s.header.InputCount, s.header.InputRoot)
+	inputs, err := openList(files, protocol.InputsFile, protocol.SubmissionIDSize, s.header.InputCount,
+		s.header.InputRoot)
 	if err != nil {
 		return err
 	}
-	outputs, err := openList(files, protocol.OutputsFile, protocol.PayloadSize, s.header.InputCount, s.header.OutputRoot)
+	outputs, err := openList(files, protocol.OutputsFile, protocol.PayloadSize, s.header.InputCount,
+		s.header.OutputRoot)
 	if err != nil {
 		return err
 	}

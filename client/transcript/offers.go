@@ -141,10 +141,11 @@ func (f *Fetcher) retryBusyOperators(
 		return nil, prunedErr
 	}
 	start := time.Now()
-	first, err := failover.AskAny(ctx, f.roster, plan, func(ctx context.Context, endpoint *apiclient.Endpoint) (offer, error) {
-		manifest, err := fetchOffer(ctx, endpoint)
-		return offer{Endpoint: endpoint, Value: manifest}, err
-	})
+	first, err := failover.AskAny(ctx, f.roster, plan,
+		func(ctx context.Context, endpoint *apiclient.Endpoint) (offer, error) {
+			manifest, err := fetchOffer(ctx, endpoint)
+			return offer{Endpoint: endpoint, Value: manifest}, err
+		})
 	// The deadline of ctx can be just below plan.RetryTimeout, as that of the monitor is.
 	if failed, isRequestError := errors.AsType[*failover.RequestError](err); isRequestError &&
 		time.Since(start) > plan.RetryTimeout/2 {
@@ -285,10 +286,11 @@ func (e *export) saveFromHolder(ctx context.Context, offers []offer, index int, 
 	holders := listHolders(offers, entry)
 	plan := e.fetcher.roster.PlanDownload(failover.MoveToFront(holders, holders[index%len(holders)]), entry.Size)
 	plan.IsLinkSaturated = e.meter.IsSaturated
-	_, err := failover.AskAny(ctx, e.fetcher.roster, plan, func(ctx context.Context, endpoint *apiclient.Endpoint) (struct{}, error) {
-		return struct{}{}, download.FetchWholeFile(ctx, e.fetcher.httpClient,
-			endpoint.FormatTranscriptURL(offers[0].Value.Round), entry, e.files, download.MeteredResponse{Meter: e.meter, Endpoint: endpoint})
-	})
+	_, err := failover.AskAny(ctx, e.fetcher.roster, plan,
+		func(ctx context.Context, endpoint *apiclient.Endpoint) (struct{}, error) {
+			return struct{}{}, download.FetchWholeFile(ctx, e.fetcher.httpClient,
+				endpoint.FormatTranscriptURL(offers[0].Value.Round), entry, e.files, download.MeteredResponse{Meter: e.meter, Endpoint: endpoint})
+		})
 	return err
 }
 

@@ -25,18 +25,19 @@ func (f *Fetcher) listOperatorSources(
 		readPiece := func(ctx context.Context, p download.Piece) (*bytes.Buffer, error) {
 			plan := f.roster.PlanDownload(order, p.Size)
 			plan.HedgeDelay, plan.IsLinkSaturated = latency.GetHedgeDelay(plan.HedgeDelay), meter.IsSaturated
-			return failover.AskAny(ctx, f.roster, plan, func(ctx context.Context, endpoint *apiclient.Endpoint) (*bytes.Buffer, error) {
-				start, header := time.Now(), http.Header{}
-				if endpoint != offered.Endpoint {
-					header.Set("If-Match", `"`+p.Entry.Hash.String()+`"`)
-				}
-				buffer, err := download.FetchPiece(ctx, f.httpClient,
-					endpoint.FormatTranscriptURL(offered.Value.Round)+"/"+p.Entry.Name+download.PieceWaitQuery, p, header, download.MeteredResponse{Meter: meter, Endpoint: endpoint})
-				if err == nil {
-					latency.AddSample(time.Since(start))
-				}
-				return buffer, err
-			})
+			return failover.AskAny(ctx, f.roster, plan,
+				func(ctx context.Context, endpoint *apiclient.Endpoint) (*bytes.Buffer, error) {
+					start, header := time.Now(), http.Header{}
+					if endpoint != offered.Endpoint {
+						header.Set("If-Match", `"`+p.Entry.Hash.String()+`"`)
+					}
+					buffer, err := download.FetchPiece(ctx, f.httpClient,
+						endpoint.FormatTranscriptURL(offered.Value.Round)+"/"+p.Entry.Name+download.PieceWaitQuery, p, header, download.MeteredResponse{Meter: meter, Endpoint: endpoint})
+					if err == nil {
+						latency.AddSample(time.Since(start))
+					}
+					return buffer, err
+				})
 		}
 		sources = append(sources, download.Source{ReadPiece: readPiece, IsDistant: f.isDistant(order[0], endpoints)})
 	}

@@ -110,7 +110,8 @@ type Timeout struct {
 
 // WaitForTimeout returns ErrTimeout when timeout has expired, or the error of ctx.
 func (m *LinkMeter) WaitForTimeout(ctx context.Context, timeout Timeout) error {
-	for limit, elapsed := timeout.Initial, time.Duration(0); elapsed>>timeout.DoublingCount < min(limit, timeout.Final); {
+	for limit, elapsed := timeout.Initial, time.Duration(0); elapsed>>timeout.DoublingCount < min(limit,
+		timeout.Final); {
 		if err := fetch.Sleep(ctx, linkSampleInterval); err != nil {
 			return err
 		}

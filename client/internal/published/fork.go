@@ -101,16 +101,17 @@ func (r *Reader) compareOperatorRounds(
 ) (round *wire.Round, operators []int, err error) {
 	laggingRounds := make([]uint64, len(r.roster.Endpoints))
 	// The other branch of a fork can be at the operators that are slow, have failed before, or publish later.
-	answers, err := failover.CollectAnswers(ctx, r.roster, len(r.roster.Endpoints), true, func(ctx context.Context, endpoint *apiclient.Endpoint) (*wire.Round, error) {
-		round, err := endpoint.GetRound(ctx, number)
-		if fetch.GetProblemCode(err) == wire.CodeNotFound {
-			// It logs a valid header, but the log compares only equal and adjacent rounds.
-			if latest, err := endpoint.GetLatestRound(ctx); err == nil && latest.Round+1 < number {
-				laggingRounds[endpoint.Index-1] = latest.Round
+	answers, err := failover.CollectAnswers(ctx, r.roster, len(r.roster.Endpoints), true,
+		func(ctx context.Context, endpoint *apiclient.Endpoint) (*wire.Round, error) {
+			round, err := endpoint.GetRound(ctx, number)
+			if fetch.GetProblemCode(err) == wire.CodeNotFound {
+				// It logs a valid header, but the log compares only equal and adjacent rounds.
+				if latest, err := endpoint.GetLatestRound(ctx); err == nil && latest.Round+1 < number {
+					laggingRounds[endpoint.Index-1] = latest.Round
+				}
 			}
-		}
-		return round, err
-	})
+			return round, err
+		})
 	if err != nil {
 		return nil, nil, err
 	}

@@ -28,13 +28,14 @@ func (r *Reader) FetchLatestRound(ctx context.Context) (LatestRound, error) {
 	} else if r.view.HasEnded() {
 		return LatestRound{Number: r.view.Configuration().LatestSettings().FinalRound + 1}, nil
 	}
-	answers, err := failover.AskAll(ctx, r.roster, func(ctx context.Context, endpoint *apiclient.Endpoint) (struct{}, error) {
-		_, err := endpoint.GetLatestRound(ctx) // It logs the header.
-		if fetch.GetProblemCode(err) == wire.CodeNotFound {
-			err = nil
-		}
-		return struct{}{}, err
-	})
+	answers, err := failover.AskAll(ctx, r.roster,
+		func(ctx context.Context, endpoint *apiclient.Endpoint) (struct{}, error) {
+			_, err := endpoint.GetLatestRound(ctx) // It logs the header.
+			if fetch.GetProblemCode(err) == wire.CodeNotFound {
+				err = nil
+			}
+			return struct{}{}, err
+		})
 	if err != nil {
 		return LatestRound{}, err
 	}

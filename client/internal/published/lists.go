@@ -15,9 +15,10 @@ import (
 func (r *Reader) GetOutputs(ctx context.Context, header protocol.Header) ([][]byte, error) {
 	size := int64(header.InputCount) * protocol.PayloadSize
 	return askOperatorsOrMirror(ctx, r, size, func(ctx context.Context) ([][]byte, error) {
-		return failover.AskAny(ctx, r.roster, r.roster.PlanDownload(r.roster.RankedEndpoints, size), func(ctx context.Context, endpoint *apiclient.Endpoint) ([][]byte, error) {
-			return endpoint.GetOutputs(ctx, header)
-		})
+		return failover.AskAny(ctx, r.roster, r.roster.PlanDownload(r.roster.RankedEndpoints, size),
+			func(ctx context.Context, endpoint *apiclient.Endpoint) ([][]byte, error) {
+				return endpoint.GetOutputs(ctx, header)
+			})
 	}, func(ctx context.Context) ([][]byte, error) {
 		records, err := r.readMirroredRecords(ctx, header, protocol.OutputsFile, protocol.PayloadSize,
 			header.OutputRoot)
@@ -57,9 +58,10 @@ func (r *Reader) getInputSources(
 ) (size int64, askOperators, readMirror failover.FetchFunc[[]protocol.SubmissionID]) {
 	size = int64(header.InputCount) * protocol.SubmissionIDSize
 	askOperators = func(ctx context.Context) ([]protocol.SubmissionID, error) {
-		return failover.AskAny(ctx, r.roster, r.roster.PlanDownload(r.roster.RankedEndpoints, size), func(ctx context.Context, endpoint *apiclient.Endpoint) ([]protocol.SubmissionID, error) {
-			return endpoint.GetInputIDs(ctx, header)
-		})
+		return failover.AskAny(ctx, r.roster, r.roster.PlanDownload(r.roster.RankedEndpoints, size),
+			func(ctx context.Context, endpoint *apiclient.Endpoint) ([]protocol.SubmissionID, error) {
+				return endpoint.GetInputIDs(ctx, header)
+			})
 	}
 	readMirror = func(ctx context.Context) ([]protocol.SubmissionID, error) {
 		records, err := r.readMirroredRecords(ctx, header, protocol.InputsFile, protocol.SubmissionIDSize,

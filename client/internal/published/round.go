@@ -43,9 +43,10 @@ func NewReader(t *handover.Tracker) *Reader {
 // GetRound returns a published round with a verified header.
 func (r *Reader) GetRound(ctx context.Context, number uint64) (*wire.Round, error) {
 	return askOperatorsOrMirror(ctx, r, 0, func(ctx context.Context) (*wire.Round, error) {
-		return failover.AskAny(ctx, r.roster, r.roster.PlanQuery(), func(ctx context.Context, endpoint *apiclient.Endpoint) (*wire.Round, error) {
-			return endpoint.GetRound(ctx, number)
-		})
+		return failover.AskAny(ctx, r.roster, r.roster.PlanQuery(),
+			func(ctx context.Context, endpoint *apiclient.Endpoint) (*wire.Round, error) {
+				return endpoint.GetRound(ctx, number)
+			})
 	}, func(ctx context.Context) (*wire.Round, error) { return r.readMirroredRound(ctx, number) })
 }
 
@@ -96,7 +97,8 @@ var (
 // error of ctx.
 func (r *Reader) waitForEarlierEnd(ctx context.Context, number uint64) error {
 	for {
-		if err := fetch.Sleep(ctx, max(min(r.roster.RetryTimeout, r.network.RoundDuration), minEndCheckInterval)); err != nil {
+		if err := fetch.Sleep(ctx, max(min(r.roster.RetryTimeout, r.network.RoundDuration),
+			minEndCheckInterval)); err != nil {
 			return err
 		}
 		// An amendment after the latest header cannot rule out the next rounds, so a follower sends no request here.
@@ -124,9 +126,10 @@ func (r *Reader) pollOperators(ctx context.Context, number uint64) (*wire.Round,
 	ctx, cancelPoll := context.WithCancelCause(ctx)
 	defer cancelPoll(nil)
 	watcher.Go(func() { cancelPoll(r.waitForEarlierEnd(ctx, number)) })
-	round, err := failover.AskAny(ctx, r.roster, plan, func(ctx context.Context, endpoint *apiclient.Endpoint) (*wire.Round, error) {
-		return endpoint.WaitForRound(ctx, number)
-	})
+	round, err := failover.AskAny(ctx, r.roster, plan,
+		func(ctx context.Context, endpoint *apiclient.Endpoint) (*wire.Round, error) {
+			return endpoint.WaitForRound(ctx, number)
+		})
 	if cause := context.Cause(ctx); err != nil && (cause == errRoundOverdue || cause == ErrRoundAfterEnd) {
 		return nil, cause
 	}
@@ -138,9 +141,10 @@ func (r *Reader) GetLatestRound(ctx context.Context) (*wire.Round, error) {
 	if r.canMirrorReplaceOperators() {
 		return r.GetRound(ctx, r.view.Configuration().LatestSettings().FinalRound+1)
 	}
-	answers, err := failover.AskAll(ctx, r.roster, func(ctx context.Context, endpoint *apiclient.Endpoint) (*wire.Round, error) {
-		return endpoint.GetLatestRound(ctx)
-	})
+	answers, err := failover.AskAll(ctx, r.roster,
+		func(ctx context.Context, endpoint *apiclient.Endpoint) (*wire.Round, error) {
+			return endpoint.GetLatestRound(ctx)
+		})
 	if err != nil {
 		return nil, err
 	}

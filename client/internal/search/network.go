@@ -105,13 +105,14 @@ func (s *Searcher) listExpiryRounds(lookups []wire.Lookup) []uint64 {
 }
 
 func (s *Searcher) fetchLookupProof(ctx context.Context, id protocol.SubmissionID) (wire.Lookup, error) {
-	lookup, err := failover.AskAny(ctx, s.roster, s.roster.PlanQuery(), func(ctx context.Context, endpoint *apiclient.Endpoint) (wire.Lookup, error) {
-		lookup, err := endpoint.Lookup(ctx, id)
-		if err == nil && lookup.Proof == nil {
-			err = errNoProof
-		}
-		return lookup, err
-	})
+	lookup, err := failover.AskAny(ctx, s.roster, s.roster.PlanQuery(),
+		func(ctx context.Context, endpoint *apiclient.Endpoint) (wire.Lookup, error) {
+			lookup, err := endpoint.Lookup(ctx, id)
+			if err == nil && lookup.Proof == nil {
+				err = errNoProof
+			}
+			return lookup, err
+		})
 	if errors.Is(err, errNoProof) && ctx.Err() == nil {
 		return wire.Lookup{SubmissionID: id, Status: wire.StatusPending}, nil
 	}
@@ -199,7 +200,8 @@ func (s *Searcher) resolveLabel(ctx context.Context, label uint64, pending []*wi
 		}
 		var absent []*wire.Lookup
 		for _, lookup := range pending {
-			if _, isIncluded := slices.BinarySearchFunc(inputIDs, lookup.SubmissionID, protocol.SubmissionID.Compare); isIncluded {
+			if _, isIncluded := slices.BinarySearchFunc(inputIDs, lookup.SubmissionID,
+				protocol.SubmissionID.Compare); isIncluded {
 				lookup.Status, lookup.Round = wire.StatusPublished, number
 			} else {
 				absent = append(absent, lookup)

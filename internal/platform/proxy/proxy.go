@@ -27,7 +27,8 @@ func NewSelector() func(*http.Request) (*url.URL, error) {
 	httpsProxy, httpsErr := readProxy("HTTPS_PROXY", "ALL_PROXY", "HTTP_PROXY")
 	// This configuration only matches hosts against the exemptions. Nothing connects to placeholder.
 	const placeholder = "proxy.invalid"
-	exemptions := httpproxy.Config{HTTPProxy: placeholder, HTTPSProxy: placeholder, NoProxy: cmp.Or(os.Getenv("NO_PROXY"), os.Getenv("no_proxy"))}
+	exemptions := httpproxy.Config{HTTPProxy: placeholder, HTTPSProxy: placeholder,
+		NoProxy: cmp.Or(os.Getenv("NO_PROXY"), os.Getenv("no_proxy"))}
 	selectPlaceholder := exemptions.ProxyFunc()
 	return func(request *http.Request) (*url.URL, error) {
 		if selected, err := selectPlaceholder(request.URL); selected == nil {
@@ -65,14 +66,17 @@ func parseProxy(name, value string) (*url.URL, error) {
 	address, err := url.Parse(value)
 	switch {
 	case name == "HTTP_PROXY" && os.Getenv("REQUEST_METHOD") != "":
-		return nil, fmt.Errorf("%w: a request header can set HTTP_PROXY in a CGI program; use http_proxy", ErrInvalidSetting)
+		return nil, fmt.Errorf("%w: a request header can set HTTP_PROXY in a CGI program; use http_proxy",
+			ErrInvalidSetting)
 	// An unescaped /, ? or # in a password ends the authority, so the start of the password would be taken for a port.
-	case err != nil || address.Hostname() == "" || strings.Trim(address.Path, "/") != "" || strings.ContainsAny(value, "?#"):
+	case err != nil || address.Hostname() == "" || strings.Trim(address.Path, "/") != "" ||
+		strings.ContainsAny(value, "?#"):
 		return nil, fmt.Errorf("%w: expected %s to be SCHEME://[USER:PASSWORD@]HOST[:PORT], with USER and PASSWORD percent-encoded (%%25 for %%)", ErrInvalidSetting, name)
 	case address.Scheme == "socks": // Desktop environments write this.
 		address.Scheme = "socks5h"
 	case !slices.Contains([]string{"http", "https", "socks5", "socks5h"}, address.Scheme):
-		return nil, fmt.Errorf("%w: expected the scheme of %s to be http, https, socks5 or socks5h", ErrInvalidSetting, name)
+		return nil, fmt.Errorf("%w: expected the scheme of %s to be http, https, socks5 or socks5h", ErrInvalidSetting,
+			name)
 	}
 	return address, nil
 }

@@ -91,11 +91,14 @@ func verifyFork(ctx context.Context, source *client.Client, pair headerPair) (pr
 		first, second = second, first
 	}
 	newFailure := func(cause error) (protocol.Evidence, error) {
-		return protocol.Evidence{}, &verify.Failure{Class: verify.ClassEvidence, Location: verify.Location{Round: second.Round}, Err: fmt.Errorf("%w: %w", protocol.ErrInvalidEvidence, cause)}
+		return protocol.Evidence{}, &verify.Failure{Class: verify.ClassEvidence,
+			Location: verify.Location{Round: second.Round}, Err: fmt.Errorf("%w: %w", protocol.ErrInvalidEvidence,
+				cause)}
 	}
 	owner, err := source.FindNetwork(ctx, first.NetworkID)
 	if err != nil {
-		return protocol.Evidence{}, fmt.Errorf("the fork report is of another network, so pass that network's file: %w", err)
+		return protocol.Evidence{}, fmt.Errorf("the fork report is of another network, so pass that network's file: %w",
+			err)
 	} else if second.NetworkID != first.NetworkID {
 		return newFailure(errors.New("the headers are of two networks"))
 	}

@@ -48,7 +48,8 @@ type Mirror struct {
 	HandleRound func(*verify.Report) error
 	// HandleRejection receives the failure of each invalid transcript. Another operator's is tried next.
 	HandleRejection func(error)
-	// HandleWarning receives the reason why earlier rounds stay missing or incomplete, or why the bucket delays the run.
+	// HandleWarning receives the reason why earlier rounds stay missing or incomplete, or why the bucket delays
+	// the run.
 	HandleWarning func(error)
 	Metrics       *MirrorMetrics
 }
@@ -168,7 +169,9 @@ func (r *mirrorRun) openNextPart(ctx context.Context, network *protocol.Network)
 
 // followNetwork adds the rounds of source. If the run continues with a successor, it opens
 // that network's directory and returns its client.
-func (r *mirrorRun) followNetwork(ctx context.Context, source *client.Client, part *mirrorPart) (successor *client.Client, err error) {
+func (r *mirrorRun) followNetwork(
+	ctx context.Context, source *client.Client, part *mirrorPart,
+) (successor *client.Client, err error) {
 	first, last, latest := r.FirstRound, r.LastRound, part.initialLatestRound
 	firstRepaired := first
 	if part.network.ID != r.Network.ID {
@@ -178,7 +181,8 @@ func (r *mirrorRun) followNetwork(ctx context.Context, source *client.Client, pa
 		last = 0
 	}
 	if latest != 0 && first > latest+1 {
-		r.reportWarning(part.newGapError(roundGap{latest + 1, first - 1}, errors.New("--from skips them, and a run without it fetches those that are not pruned")))
+		r.reportWarning(part.newGapError(roundGap{latest + 1, first - 1},
+			errors.New("--from skips them, and a run without it fetches those that are not pruned")))
 	}
 	r.repairs.Go(func() error {
 		return r.repairRounds(ctx, source, part, firstRepaired, min(latest, cmp.Or(last, latest)))

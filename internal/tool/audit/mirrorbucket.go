@@ -105,7 +105,9 @@ func (b *bucketStorage) listNames(ctx context.Context, key string) (names []stri
 	return names, err
 }
 
-func (b *bucketStorage) checkFile(ctx context.Context, key string, entry protocol.ManifestEntry, shouldHash bool) error {
+func (b *bucketStorage) checkFile(
+	ctx context.Context, key string, entry protocol.ManifestEntry, shouldHash bool,
+) error {
 	return b.retryRequest(ctx, func() error {
 		size, err := b.store.GetSize(ctx, key)
 		hash := entry.Hash

@@ -91,7 +91,9 @@ func (d *directoryStorage) writeFile(_ context.Context, key string, content []by
 	return durable.WriteFile(d.formatLocation(key), content, 0o644)
 }
 
-func (d *directoryStorage) checkFile(_ context.Context, key string, entry protocol.ManifestEntry, shouldHash bool) error {
+func (d *directoryStorage) checkFile(
+	_ context.Context, key string, entry protocol.ManifestEntry, shouldHash bool,
+) error {
 	path := d.formatLocation(key)
 	if info, err := os.Stat(path); err != nil {
 		return err

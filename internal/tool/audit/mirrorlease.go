@@ -39,7 +39,8 @@ func acquireLease(
 	l := lease{store, rand.Text()}
 	first, err := l.readValue(ctx)
 	if len(first) > 0 {
-		reportWait(fmt.Errorf("%s is locked, so waiting up to %v for the lock to expire", store, leaseExpiryFactor*interval))
+		reportWait(fmt.Errorf("%s is locked, so waiting up to %v for the lock to expire", store,
+			leaseExpiryFactor*interval))
 	}
 	for count, value := 0, first; count < leaseExpiryFactor && len(value) > 0 && err == nil; count++ {
 		if err := fetch.Sleep(ctx, interval); err != nil {

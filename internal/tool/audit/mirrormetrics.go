@@ -59,17 +59,23 @@ func (m *MirrorMetrics) Collect(metrics chan<- prometheus.Metric) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	addMetric := func(name string, valueType prometheus.ValueType, value float64, help string) {
-		metrics <- prometheus.MustNewConstMetric(prometheus.NewDesc("petrel_mirror_"+name, help, nil, nil), valueType, value)
+		metrics <- prometheus.MustNewConstMetric(prometheus.NewDesc("petrel_mirror_"+name, help, nil, nil), valueType,
+			value)
 	}
-	addMetric("rejected_transcripts_total", prometheus.CounterValue, float64(m.rejectionCount), "Invalid transcripts that this process has rejected.")
+	addMetric("rejected_transcripts_total", prometheus.CounterValue, float64(m.rejectionCount),
+		"Invalid transcripts that this process has rejected.")
 	if m.network == nil {
 		return
 	}
-	addMetric("last_rejection_timestamp_seconds", prometheus.GaugeValue, float64(max(m.rejectionTime.Unix(), 0)), "When the last invalid transcript was rejected, or 0.")
-	addMetric("incomplete_rounds", prometheus.GaugeValue, float64(m.incompleteRoundCount), "Rounds between mirrored ones that are missing or incomplete.")
+	addMetric("last_rejection_timestamp_seconds", prometheus.GaugeValue, float64(max(m.rejectionTime.Unix(), 0)),
+		"When the last invalid transcript was rejected, or 0.")
+	addMetric("incomplete_rounds", prometheus.GaugeValue, float64(m.incompleteRoundCount),
+		"Rounds between mirrored ones that are missing or incomplete.")
 	addMetric("latest_round", prometheus.GaugeValue, float64(m.latestRound), "The latest mirrored round.")
-	addMetric("missing_round_age_seconds", prometheus.GaugeValue, max(time.Since(m.network.Cutoff(m.latestRound+1)), 0).Seconds(), "Time since the cutoff of the next round to mirror, or 0.")
+	addMetric("missing_round_age_seconds", prometheus.GaugeValue, max(time.Since(m.network.Cutoff(m.latestRound+1)),
+		0).Seconds(), "Time since the cutoff of the next round to mirror, or 0.")
 	if usage, err := vfs.Default.GetDiskUsage(m.directory); err == nil {
-		addMetric("disk_free_bytes", prometheus.GaugeValue, float64(usage.AvailBytes), "Free space on the mirror's file system.")
+		addMetric("disk_free_bytes", prometheus.GaugeValue, float64(usage.AvailBytes),
+			"Free space on the mirror's file system.")
 	}
 }

@@ -124,7 +124,8 @@ func (p *mirrorPart) readManifest(ctx context.Context, round uint64) (protocol.M
 	return manifest, err
 }
 
-// checkRound returns nil if round has a valid manifest, and each file has the listed size and, with shouldHash, content.
+// checkRound returns nil if round has a valid manifest, and each file has the listed size and, with shouldHash,
+// content.
 func (p *mirrorPart) checkRound(ctx context.Context, round uint64, shouldHash bool) error {
 	manifest, err := p.readManifest(ctx, round)
 	for i := 0; i < len(manifest.Files) && err == nil; i++ {

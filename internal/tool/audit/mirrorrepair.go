@@ -25,7 +25,9 @@ type roundGap struct{ first, last uint64 }
 // repairRounds downloads the missing and incomplete rounds from first to last, and retries until
 // r.following ends. If first is 0, it starts at the lowest mirrored round, compares only
 // the sizes of files, and does not fail because of pruned rounds, which a user may have skipped.
-func (r *mirrorRun) repairRounds(ctx context.Context, source *client.Client, part *mirrorPart, first, last uint64) error {
+func (r *mirrorRun) repairRounds(
+	ctx context.Context, source *client.Client, part *mirrorPart, first, last uint64,
+) error {
 	gaps, err := part.findGaps(ctx, first, last)
 	if err != nil {
 		r.abort(err)

@@ -39,10 +39,11 @@ func NewReceiptSet(ids []protocol.SubmissionID) *ReceiptSet {
 func (s *ReceiptSet) AddRound(round uint64, inputIDs []protocol.SubmissionID) error {
 	s.isRoundAdded[round] = true
 	for _, label := range []uint64{round - 1, round} {
-		s.unpublishedByLabel[label] = slices.DeleteFunc(s.unpublishedByLabel[label], func(id protocol.SubmissionID) bool {
-			_, isIncluded := slices.BinarySearchFunc(inputIDs, id, protocol.SubmissionID.Compare)
-			return isIncluded
-		})
+		s.unpublishedByLabel[label] = slices.DeleteFunc(s.unpublishedByLabel[label],
+			func(id protocol.SubmissionID) bool {
+				_, isIncluded := slices.BinarySearchFunc(inputIDs, id, protocol.SubmissionID.Compare)
+				return isIncluded
+			})
 	}
 	if absent := s.unpublishedByLabel[round-1]; len(absent) > 0 && s.isRoundAdded[round-1] {
 		return newBrokenReceiptError(absent[0])
@@ -51,7 +52,8 @@ func (s *ReceiptSet) AddRound(round uint64, inputIDs []protocol.SubmissionID) er
 }
 
 func (s *ReceiptSet) listUndecided() []protocol.SubmissionID {
-	return slices.SortedFunc(slices.Values(slices.Concat(slices.Collect(maps.Values(s.unpublishedByLabel))...)), protocol.SubmissionID.Compare)
+	return slices.SortedFunc(slices.Values(slices.Concat(slices.Collect(maps.Values(s.unpublishedByLabel))...)),
+		protocol.SubmissionID.Compare)
 }
 
 // VerifyReceiptRounds asks the operators about the receipts that are still undecided, and verifies the
@@ -90,5 +92,6 @@ func (s *ReceiptSet) CheckRemainder() error {
 }
 
 func newBrokenReceiptError(id protocol.SubmissionID) error {
-	return fmt.Errorf("%w: submission %s is in neither round %d nor round %d", ErrReceiptBroken, id, id.Label, id.Label+1)
+	return fmt.Errorf("%w: submission %s is in neither round %d nor round %d", ErrReceiptBroken, id, id.Label,
+		id.Label+1)
 }

@@ -43,7 +43,9 @@ func (n *followedNetwork) fetchAmendments(ctx context.Context, header protocol.S
 }
 
 // recordAmendments adopts configuration, which header commits to, and reports the new amendments. It requires m.mutex.
-func (m *Monitor) recordAmendments(n *followedNetwork, configuration *protocol.Configuration, header protocol.SignedHeader) error {
+func (m *Monitor) recordAmendments(
+	n *followedNetwork, configuration *protocol.Configuration, header protocol.SignedHeader,
+) error {
 	if n.Amendments.Header == nil || header.Round > n.Amendments.Header.Round {
 		document := wire.Amendments{Amendments: configuration.Amendments(header.Round), Header: &header}
 		if err := n.client.AdoptAmendments(&document); err != nil {
@@ -53,8 +55,9 @@ func (m *Monitor) recordAmendments(n *followedNetwork, configuration *protocol.C
 	}
 	for amendments := n.client.Configuration().Amendments(protocol.MaxRound); n.ReportedAmendmentCount < len(amendments); n.ReportedAmendmentCount++ {
 		adopted := amendments[n.ReportedAmendmentCount]
-		event := Event{Kind: EventAmendment, NetworkID: n.ID, Round: adopted.Round, Amendment: &adopted.Amendment, AddedIssuers: adopted.Amendment.AddIssuers,
-			Message: fmt.Sprintf("an amendment applies from round %d", adopted.Round+protocol.AmendmentDelay)}
+		event := Event{Kind: EventAmendment, NetworkID: n.ID, Round: adopted.Round, Amendment: &adopted.Amendment,
+			AddedIssuers: adopted.Amendment.AddIssuers,
+			Message:      fmt.Sprintf("an amendment applies from round %d", adopted.Round+protocol.AmendmentDelay)}
 		if err := m.reportEvent(event); err != nil {
 			return err
 		} else if err := m.reportRestoredIssuers(n, adopted.Amendment.RevokeIssuers); err != nil {
@@ -64,22 +67,27 @@ func (m *Monitor) recordAmendments(n *followedNetwork, configuration *protocol.C
 	return nil
 }
 
-// reportRestoredIssuers reports those of revokedIssuers that the successor of n admits, if the monitor follows it already.
+// reportRestoredIssuers reports those of revokedIssuers that the successor of n admits, if the monitor follows
+// it already.
 func (m *Monitor) reportRestoredIssuers(n *followedNetwork, revokedIssuers []protocol.PublicKey) error {
 	index := slices.Index(m.state.Networks, n) + 1
 	if index == len(m.state.Networks) {
 		return nil
 	}
 	successor := m.state.Networks[index].client.Network()
-	return m.reportSuccessorSenders(successor, slices.DeleteFunc(slices.Clone(revokedIssuers), func(issuer protocol.PublicKey) bool { return !slices.Contains(successor.Issuers, issuer) }), false)
+	return m.reportSuccessorSenders(successor, slices.DeleteFunc(slices.Clone(revokedIssuers),
+		func(issuer protocol.PublicKey) bool { return !slices.Contains(successor.Issuers, issuer) }), false)
 }
 
-func (m *Monitor) reportSuccessorSenders(successor *protocol.Network, addedIssuers []protocol.PublicKey, opensAdmission bool) error {
+func (m *Monitor) reportSuccessorSenders(
+	successor *protocol.Network, addedIssuers []protocol.PublicKey, opensAdmission bool,
+) error {
 	if len(addedIssuers) == 0 && !opensAdmission {
 		return nil
 	}
-	return m.reportEvent(Event{Kind: EventAmendment, NetworkID: successor.ID, Round: 1, AddedIssuers: addedIssuers, OpensAdmission: opensAdmission,
-		Message: "the successor network admits other senders than its predecessor"})
+	return m.reportEvent(Event{Kind: EventAmendment, NetworkID: successor.ID, Round: 1, AddedIssuers: addedIssuers,
+		OpensAdmission: opensAdmission,
+		Message:        "the successor network admits other senders than its predecessor"})
 }
 
 // followSuccessor adds the successor of n as soon as an amendment names one and its file is
@@ -110,8 +118,11 @@ func (m *Monitor) followSuccessor(ctx context.Context, n *followedNetwork) error
 	if err := m.directory.writeNetwork(network); err != nil {
 		return err
 	}
-	addedIssuers := slices.DeleteFunc(slices.Clone(network.Issuers), func(issuer protocol.PublicKey) bool { return slices.Contains(settings.Issuers, issuer) })
-	if err := m.reportSuccessorSenders(network, addedIssuers, network.OpenAdmission && !settings.OpenAdmission); err != nil {
+	addedIssuers := slices.DeleteFunc(slices.Clone(network.Issuers), func(issuer protocol.PublicKey) bool {
+		return slices.Contains(settings.Issuers, issuer)
+	})
+	if err := m.reportSuccessorSenders(network, addedIssuers, network.OpenAdmission &&
+		!settings.OpenAdmission); err != nil {
 		return err
 	}
 	if m.appendNetwork(network, 1); m.awaitedNetwork != nil && m.awaitedNetwork.ID == network.ID {

@@ -41,12 +41,14 @@ func isFork(err error) bool {
 func compareRounds(a, b protocol.SignedHeader) int { return cmp.Compare(a.Round, b.Round) }
 
 // compareHeaders returns a *client.ForkError for the earliest of headers that differs from the saved one,
-// or from another of headers or n.unsavedHeaders. It also uses header files that the state does not cover, as after the loss of stateFile.
+// or from another of headers or n.unsavedHeaders. It also uses header files that the state does not cover, as
+// after the loss of stateFile.
 func (m *Monitor) compareHeaders(n *followedNetwork, headers []protocol.SignedHeader) (readErr error) {
 	headers = slices.SortedStableFunc(slices.Values(slices.Concat(n.unsavedHeaders, headers)), compareRounds)
 	headers = slices.CompactFunc(headers, func(a, b protocol.SignedHeader) bool { return a.HeaderHash == b.HeaderHash })
 	for i, header := range headers {
-		if saved, err := m.directory.readHeader(n.client.Network(), header.Round); err == nil && saved.HeaderHash != header.HeaderHash {
+		if saved, err := m.directory.readHeader(n.client.Network(), header.Round); err == nil &&
+			saved.HeaderHash != header.HeaderHash {
 			return client.CheckHeadersEqual(saved, header)
 		} else if i > 0 && headers[i-1].Round == header.Round {
 			return client.CheckHeadersEqual(headers[i-1], header)
@@ -57,7 +59,8 @@ func (m *Monitor) compareHeaders(n *followedNetwork, headers []protocol.SignedHe
 	return readErr
 }
 
-// keepUnsavedHeaders adds the served headers, which are compared, to n.unsavedHeaders, and drops those that are saved now.
+// keepUnsavedHeaders adds the served headers, which are compared, to n.unsavedHeaders, and drops those that are
+// saved now.
 func (n *followedNetwork) keepUnsavedHeaders(served []protocol.SignedHeader) {
 	headers := slices.SortedFunc(slices.Values(slices.Concat(n.unsavedHeaders, served)), compareRounds)
 	headers = slices.CompactFunc(headers, func(a, b protocol.SignedHeader) bool { return a.Round == b.Round })
@@ -66,7 +69,9 @@ func (n *followedNetwork) keepUnsavedHeaders(served []protocol.SignedHeader) {
 }
 
 // extendChain saves the next headers up to n.latestRound, if each names the one before as its predecessor.
-func (m *Monitor) extendChain(ctx context.Context, n *followedNetwork, knownHeaders []protocol.SignedHeader) (hasMore bool, err error) {
+func (m *Monitor) extendChain(
+	ctx context.Context, n *followedNetwork, knownHeaders []protocol.SignedHeader,
+) (hasMore bool, err error) {
 	headers, fetchErr := n.fetchNextHeaders(ctx, knownHeaders)
 	if len(headers) == 0 {
 		return false, fetchErr
@@ -101,16 +106,20 @@ func (m *Monitor) extendChain(ctx context.Context, n *followedNetwork, knownHead
 
 // fetchNextHeaders returns consecutive headers from n.NextHeader on, and the error that ended them.
 // It starts no request after requestTimeout, so that a long catch-up does not delay the next poll.
-func (n *followedNetwork) fetchNextHeaders(ctx context.Context, knownHeaders []protocol.SignedHeader) ([]protocol.SignedHeader, error) {
+func (n *followedNetwork) fetchNextHeaders(
+	ctx context.Context, knownHeaders []protocol.SignedHeader,
+) ([]protocol.SignedHeader, error) {
 	if n.latestRound < n.NextHeader {
 		return nil, nil
 	}
 	headers := make([]protocol.SignedHeader, min(n.latestRound-n.NextHeader+1, maxHeaderBatchSize))
 	requests, untilFailure := errgroup.WithContext(ctx) // A failure starts no more requests, but cancels none.
 	requests.SetLimit(maxConcurrentHeaderRequests)
-	for i, start := 0, time.Now(); i < len(headers) && time.Since(start) < requestTimeout && untilFailure.Err() == nil; i++ {
+	for i, start := 0, time.Now(); i < len(headers) && time.Since(start) < requestTimeout &&
+		untilFailure.Err() == nil; i++ {
 		number := n.NextHeader + uint64(i)
-		if index := slices.IndexFunc(knownHeaders, func(header protocol.SignedHeader) bool { return header.Round == number }); index >= 0 {
+		if index := slices.IndexFunc(knownHeaders,
+			func(header protocol.SignedHeader) bool { return header.Round == number }); index >= 0 {
 			headers[i] = knownHeaders[index]
 			continue
 		}

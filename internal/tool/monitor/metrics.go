@@ -38,7 +38,8 @@ func (m *Monitor) getStatus(now time.Time) status {
 				continue
 			}
 			s.unverifiedCount++
-			oldestRound, s.hasLocalFailure = min(oldestRound, round), s.hasLocalFailure || errors.Is(failure.err, ErrLocalFailure)
+			oldestRound, s.hasLocalFailure = min(oldestRound, round), s.hasLocalFailure ||
+				errors.Is(failure.err, ErrLocalFailure)
 		}
 		if oldestRound <= n.latestRound {
 			s.unverifiedAge = max(s.unverifiedAge, now.Sub(n.client.Network().Cutoff(oldestRound)))
@@ -57,20 +58,28 @@ func (m *Monitor) Collect(metrics chan<- prometheus.Metric) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	addGauge := func(name string, value float64, help string) {
-		metrics <- prometheus.MustNewConstMetric(prometheus.NewDesc("petrel_monitor_"+name, help, nil, nil), prometheus.GaugeValue, value)
+		metrics <- prometheus.MustNewConstMetric(prometheus.NewDesc("petrel_monitor_"+name, help, nil, nil),
+			prometheus.GaugeValue, value)
 	}
 	s, times, valueOf := m.getStatus(time.Now()), m.state.EventTimes, map[bool]float64{true: 1}
 	addGauge("latest_round", float64(s.current.latestRound), "The latest round that any operator serves.")
 	addGauge("reachable_operators", float64(s.current.reachableCount), "Operators that answered the last poll.")
 	addGauge("quorum", float64(s.current.client.Network().Quorum()), "Operators that a round needs.")
 	addGauge("overdue", valueOf[s.isOverdue], "1 while a round is overdue.")
-	addGauge("unpublished_round_age_seconds", s.unpublishedAge.Seconds(), "Time since the cutoff of the first unpublished round, or 0.")
+	addGauge("unpublished_round_age_seconds", s.unpublishedAge.Seconds(),
+		"Time since the cutoff of the first unpublished round, or 0.")
 	addGauge("unverified_rounds", float64(s.unverifiedCount), "Published rounds that are not verified.")
-	addGauge("unverified_round_age_seconds", s.unverifiedAge.Seconds(), "Time since the cutoff of the oldest published round that is not verified, or 0.")
+	addGauge("unverified_round_age_seconds", s.unverifiedAge.Seconds(),
+		"Time since the cutoff of the oldest published round that is not verified, or 0.")
 	addGauge("fork", valueOf[m.fork != nil], "1 once two conflicting headers have been found.")
-	addGauge("local_failure", valueOf[s.hasLocalFailure], "1 while a failure of this machine keeps the monitor from checking or saving.")
-	addGauge("upgrade_required", valueOf[s.needsUpgrade], "1 if the network has adopted rules that this release does not know.")
-	addGauge("last_amendment_timestamp_seconds", float64(times.Amendment), "When the last amendment was reported, or 0.")
-	addGauge("last_new_issuer_timestamp_seconds", float64(times.NewIssuer), "When the last new issuer was reported, or 0.")
-	addGauge("last_invalid_timestamp_seconds", float64(times.Invalid), "When the last invalid transcript was reported, or 0.")
+	addGauge("local_failure", valueOf[s.hasLocalFailure],
+		"1 while a failure of this machine keeps the monitor from checking or saving.")
+	addGauge("upgrade_required", valueOf[s.needsUpgrade],
+		"1 if the network has adopted rules that this release does not know.")
+	addGauge("last_amendment_timestamp_seconds", float64(times.Amendment),
+		"When the last amendment was reported, or 0.")
+	addGauge("last_new_issuer_timestamp_seconds", float64(times.NewIssuer),
+		"When the last new issuer was reported, or 0.")
+	addGauge("last_invalid_timestamp_seconds", float64(times.Invalid),
+		"When the last invalid transcript was reported, or 0.")
 }

@@ -89,7 +89,8 @@ type followedNetwork struct {
 	reachableCount     int
 	hasBeenPolled      bool
 	isSuccessorMissing bool
-	// unsavedHeaders are the highest served headers that no file holds, as on a full disk. Only the first loop uses them.
+	// unsavedHeaders are the highest served headers that no file holds, as on a full disk. Only the first loop
+	// uses them.
 	unsavedHeaders []protocol.SignedHeader
 	// recentAttempts have verified their rounds, whose other transcripts are still unchecked.
 	recentAttempts []*attempt
@@ -159,11 +160,15 @@ type stepFunc func(context.Context) (hasMore bool, err error)
 // networkStepFunc is a stepFunc for one network.
 type networkStepFunc func(context.Context, *followedNetwork) (hasMore bool, err error)
 
-// listVerificationSteps returns the step of each loop that verifies transcripts, in the order in which a round can reach them.
+// listVerificationSteps returns the step of each loop that verifies transcripts, in the order in which a round
+// can reach them.
 func (m *Monitor) listVerificationSteps() []networkStepFunc {
 	steps := []networkStepFunc{m.verifyLatestRound}
 	for _, queue := range []roundQueue{newQueue, failedQueue, prunedQueue} {
-		steps = append(steps, func(ctx context.Context, n *followedNetwork) (bool, error) { return m.verifyNextRounds(ctx, n, queue) })
+		steps = append(steps, func(ctx context.Context, n *followedNetwork) (bool,
+			error) {
+			return m.verifyNextRounds(ctx, n, queue)
+		})
 	}
 	return append(steps, m.verifyOtherTranscripts)
 }

@@ -14,7 +14,9 @@ const recentRoundCount = 16
 
 // queueOtherTranscripts takes an attempt that has verified its round. It requires m.mutex.
 func (n *followedNetwork) queueOtherTranscripts(a *attempt) {
-	n.recentAttempts = slices.DeleteFunc(append(n.recentAttempts, a), func(other *attempt) bool { return other.round+recentRoundCount <= n.latestRound })
+	n.recentAttempts = slices.DeleteFunc(append(n.recentAttempts, a), func(other *attempt) bool {
+		return other.round+recentRoundCount <= n.latestRound
+	})
 }
 
 // MarshalJSON saves the rounds of recentAttempts among FailedRounds, so that the next run verifies
@@ -45,7 +47,8 @@ func (m *Monitor) verifyOtherTranscripts(ctx context.Context, n *followedNetwork
 	if a == nil {
 		return false, nil
 	}
-	attemptContext, cancel := context.WithTimeout(ctx, getAttemptTimeout(a.Report.Header)*time.Duration(n.client.Network().OperatorCount()))
+	attemptContext, cancel := context.WithTimeout(ctx,
+		getAttemptTimeout(a.Report.Header)*time.Duration(n.client.Network().OperatorCount()))
 	defer cancel()
 	a.rejections, err = n.client.Transcripts().VerifyOtherTranscripts(attemptContext, a.Report)
 	if m.stopAtFork(err); errors.Is(err, context.DeadlineExceeded) {

@@ -64,7 +64,8 @@ func (m *Monitor) pollNetwork(ctx context.Context, n *followedNetwork) (hasMore 
 	if len(headers) > 0 {
 		n.fetchAmendments(ctx, slices.MaxFunc(headers, compareRounds)) // updateAmendments reports a failure.
 	}
-	hasLocalFailure := reachableCount < network.Quorum() && slices.ContainsFunc(failures, func(failure client.Failure) bool { return client.IsLocalFailure(failure.Err) })
+	hasLocalFailure := reachableCount < network.Quorum() && slices.ContainsFunc(failures,
+		func(failure client.Failure) bool { return client.IsLocalFailure(failure.Err) })
 	if ctx.Err() != nil {
 		return false, ctx.Err()
 	}
@@ -95,7 +96,8 @@ func (m *Monitor) pollNetwork(ctx context.Context, n *followedNetwork) (hasMore 
 	if reachableCount == 0 && !n.hasAllHeaders() && (n == m.state.Networks[0] || start.After(network.GenesisTime)) {
 		err = errors.Join(err, classifyError(&client.RequestError{Failures: failures}))
 	} else if reachableCount < network.Quorum() && !n.hasAllHeaders() && n.getUnpublishedAge(start) > 0 {
-		err = errors.Join(err, fmt.Errorf("%w: round %d may be published, because only %d of %d operators answer", client.ErrUnreachable, n.latestRound+1, reachableCount, network.OperatorCount()))
+		err = errors.Join(err, fmt.Errorf("%w: round %d may be published, because only %d of %d operators answer",
+			client.ErrUnreachable, n.latestRound+1, reachableCount, network.OperatorCount()))
 	}
 	return hasMore, err
 }
@@ -126,7 +128,9 @@ func (n *followedNetwork) collectHeaders(ctx context.Context) ([]protocol.Signed
 		})
 	}
 	requests.Wait()
-	return slices.Concat(headers...), slices.DeleteFunc(failures, func(failure client.Failure) bool { return failure.Err == nil })
+	return slices.Concat(headers...), slices.DeleteFunc(failures, func(failure client.Failure) bool {
+		return failure.Err == nil
+	})
 }
 
 // selectRoundsToCompare returns a random saved round, and in the first poll also the last ones.
@@ -143,7 +147,8 @@ func (n *followedNetwork) selectRoundsToCompare() (rounds []uint64) {
 	return append(rounds, n.FirstHeader+rand.N(savedCount))
 }
 
-// findNewAmendments reports whether any source proves an unknown amendment, which can have moved the operators or ended n.
+// findNewAmendments reports whether any source proves an unknown amendment, which can have moved the operators
+// or ended n.
 func (n *followedNetwork) findNewAmendments(ctx context.Context) bool {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()

@@ -73,9 +73,11 @@ func (m *Monitor) loadState(network *protocol.Network) (err error) {
 	firstRound := max(m.options.FirstRound, 1)
 	// The state keeps FirstRound, so a round of another network would end all verification.
 	if openRound := network.OpenRound(time.Now()); firstRound > openRound+maxFirstRoundLead {
-		return fmt.Errorf("cannot start at round %d: the open round of network %s is %d", firstRound, network.ID, openRound)
+		return fmt.Errorf("cannot start at round %d: the open round of network %s is %d", firstRound, network.ID,
+			openRound)
 	}
-	if m.state, err = m.directory.readState(); errors.Is(err, fs.ErrNotExist) || (err == nil && m.options.FirstRound != 0 && m.isNextNetwork(network)) {
+	if m.state, err = m.directory.readState(); errors.Is(err, fs.ErrNotExist) ||
+		(err == nil && m.options.FirstRound != 0 && m.isNextNetwork(network)) {
 		m.state = savedState{Version: stateVersion, EventTimes: m.state.EventTimes}
 		m.appendNetwork(network, firstRound)
 		return m.directory.writeNetwork(network)
@@ -84,9 +86,11 @@ func (m *Monitor) loadState(network *protocol.Network) (err error) {
 	}
 	index := slices.IndexFunc(m.state.Networks, func(n *followedNetwork) bool { return n.ID == network.ID })
 	if m.isNextNetwork(network) {
-		m.awaitedNetwork, m.options.Client.Successors = network, append(slices.Clip(m.options.Client.Successors), network)
+		m.awaitedNetwork, m.options.Client.Successors = network, append(slices.Clip(m.options.Client.Successors),
+			network)
 	} else if index < 0 {
-		return fmt.Errorf("%w: %s belongs to network %s", protocol.ErrWrongNetwork, m.directory.path, m.state.Networks[0].ID)
+		return fmt.Errorf("%w: %s belongs to network %s", protocol.ErrWrongNetwork, m.directory.path,
+			m.state.Networks[0].ID)
 	} else if n := m.state.Networks[index]; m.options.FirstRound != 0 {
 		m.state.Networks = m.state.Networks[index:]
 		n.setFirstRound(firstRound)
@@ -124,12 +128,15 @@ func (n *followedNetwork) setFirstRound(firstRound uint64) {
 	if n.FirstRound = firstRound; firstRound < n.FirstHeader {
 		n.FirstHeader, n.NextHeader = firstRound, firstRound
 	}
-	maps.DeleteFunc(n.FailedRounds, func(round uint64, _ roundFailure) bool { return round < firstRound || round >= n.NextRound })
+	maps.DeleteFunc(n.FailedRounds, func(round uint64, _ roundFailure) bool {
+		return round < firstRound || round >= n.NextRound
+	})
 }
 
 func (m *Monitor) appendNetwork(network *protocol.Network, firstRound uint64) {
-	m.state.Networks = append(m.state.Networks, &followedNetwork{ID: network.ID, client: client.New(network, m.options.Client),
-		FirstHeader: firstRound, NextHeader: firstRound, NextRound: firstRound, FailedRounds: map[uint64]roundFailure{}})
+	m.state.Networks = append(m.state.Networks,
+		&followedNetwork{ID: network.ID, client: client.New(network, m.options.Client),
+			FirstHeader: firstRound, NextHeader: firstRound, NextRound: firstRound, FailedRounds: map[uint64]roundFailure{}})
 }
 
 // readJSON returns the text that it has decoded into target.
@@ -149,10 +156,12 @@ func (d *stateDirectory) readState() (state savedState, err error) {
 		return state, err
 	}
 	isDamaged := func(n *followedNetwork) bool {
-		return n == nil || n.FirstHeader == 0 || min(n.NextHeader, n.NextRound) < n.FirstHeader || n.FailedRounds == nil || n.ReportedAmendmentCount < 0
+		return n == nil || n.FirstHeader == 0 || min(n.NextHeader, n.NextRound) < n.FirstHeader ||
+			n.FailedRounds == nil || n.ReportedAmendmentCount < 0
 	}
 	if state.Version != stateVersion || len(state.Networks) == 0 || slices.ContainsFunc(state.Networks, isDamaged) {
-		return state, fmt.Errorf("%s is not a monitor's state of version %d", filepath.Join(d.path, stateFile), stateVersion)
+		return state, fmt.Errorf("%s is not a monitor's state of version %d", filepath.Join(d.path, stateFile),
+			stateVersion)
 	}
 	return state, nil
 }

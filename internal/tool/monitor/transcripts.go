@@ -68,7 +68,9 @@ type attempt struct {
 }
 
 // verifyNextRounds is one step of the loop of queue.
-func (m *Monitor) verifyNextRounds(ctx context.Context, n *followedNetwork, queue roundQueue) (hasMore bool, err error) {
+func (m *Monitor) verifyNextRounds(
+	ctx context.Context, n *followedNetwork, queue roundQueue,
+) (hasMore bool, err error) {
 	attempts, hasMore, err := m.planAttempts(n, queue)
 	// The pipeline fails only with the error of ctx, so that no round holds up a later one.
 	audit.RunPipeline(ctx, func(_ context.Context, pipeline *audit.Pipeline) error {
@@ -92,7 +94,8 @@ func (m *Monitor) planAttempts(n *followedNetwork, queue roundQueue) (attempts [
 	defer m.mutex.Unlock()
 	addAttempt := func(round uint64) {
 		attempts = append(attempts, &attempt{round: round, queue: queue, failure: n.FailedRounds[round],
-			isDeferred: queue == newQueue && n.hasAllHeaders() && n.hasBeenPolled && n.reachableCount < n.client.Network().Quorum()})
+			isDeferred: queue == newQueue && n.hasAllHeaders() && n.hasBeenPolled &&
+				n.reachableCount < n.client.Network().Quorum()})
 	}
 	if queue == newQueue && n.shouldPauseCatchUp(m.options) {
 		return nil, false, nil
@@ -144,7 +147,9 @@ func (m *Monitor) newJob(n *followedNetwork, a *attempt, recordOutcome func()) a
 }
 
 // verifyRound asks the mirror, unless a is in newQueue, and then the operators. It adds to a.rejections.
-func (m *Monitor) verifyRound(ctx context.Context, source *client.Client, header protocol.SignedHeader, a *attempt) (*verify.Report, error) {
+func (m *Monitor) verifyRound(
+	ctx context.Context, source *client.Client, header protocol.SignedHeader, a *attempt,
+) (*verify.Report, error) {
 	if a.isDeferred {
 		return nil, errDeferred
 	}
@@ -174,7 +179,9 @@ func getAttemptTimeout(header protocol.SignedHeader) time.Duration {
 	return baseAttemptTimeout + time.Duration(header.InputCount)*attemptTimeoutPerInput
 }
 
-func verifyAtOperators(ctx context.Context, source *client.Client, header protocol.SignedHeader, timeout time.Duration, a *attempt) (*verify.Report, error) {
+func verifyAtOperators(
+	ctx context.Context, source *client.Client, header protocol.SignedHeader, timeout time.Duration, a *attempt,
+) (*verify.Report, error) {
 	ctx, deferAttempt := context.WithCancelCause(ctx)
 	defer deferAttempt(nil)
 	ctx, cancel := context.WithTimeout(ctx, timeout)
@@ -190,12 +197,15 @@ func verifyAtOperators(ctx context.Context, source *client.Client, header protoc
 	} else if context.Cause(ctx) == errDeferred && !isFork(err) {
 		return nil, errDeferred
 	} else if errors.Is(err, client.ErrDamagedFile) {
-		a.rejections = append(a.rejections, &verify.Failure{Class: verify.ClassFileContent, Location: verify.Location{Round: header.Round}, Err: err})
+		a.rejections = append(a.rejections, &verify.Failure{Class: verify.ClassFileContent,
+			Location: verify.Location{Round: header.Round}, Err: err})
 	}
 	return nil, classifyError(err)
 }
 
-func (m *Monitor) verifyAtMirror(ctx context.Context, source *client.Client, header protocol.SignedHeader, timeout time.Duration) (*verify.Report, error) {
+func (m *Monitor) verifyAtMirror(
+	ctx context.Context, source *client.Client, header protocol.SignedHeader, timeout time.Duration,
+) (*verify.Report, error) {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	mirror, err := source.ResolveMirror(ctx, m.options.Client.Mirror)
@@ -273,10 +283,12 @@ func (m *Monitor) reportVerified(n *followedNetwork, a *attempt) error {
 func (m *Monitor) reportRejections(n *followedNetwork, a *attempt) error {
 	for _, rejection := range a.rejections {
 		failure, isFailure := errors.AsType[*verify.Failure](rejection)
-		if !isFailure || slices.ContainsFunc(a.failure.reportedEvents, func(event Event) bool { return event.Class == failure.Class && event.Operator == failure.Operator }) {
+		if !isFailure || slices.ContainsFunc(a.failure.reportedEvents,
+			func(event Event) bool { return event.Class == failure.Class && event.Operator == failure.Operator }) {
 			continue
 		}
-		event := Event{Kind: EventInvalid, NetworkID: n.ID, Round: a.round, Class: failure.Class, Stage: failure.Stage, Operator: failure.Operator, Message: failure.Error()}
+		event := Event{Kind: EventInvalid, NetworkID: n.ID, Round: a.round, Class: failure.Class, Stage: failure.Stage,
+			Operator: failure.Operator, Message: failure.Error()}
 		if err := m.reportEvent(event); err != nil {
 			return err
 		}
