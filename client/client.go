@@ -85,7 +85,6 @@ type Client struct {
 	submitter   *submitter
 	proofs      proofQueue
 
-	getEncryptor func() (*protocol.Encryptor, error)
 	// clients maps each *handover.Tracker of the chain of networks to its *Client. They all share it.
 	clients *sync.Map
 	// skipHolderWaitUntil follows the last pruned round for which an absent operator did not return.
@@ -125,17 +124,16 @@ func New(network *protocol.Network, options Options) *Client {
 func addClient(clients *sync.Map, tracker *handover.Tracker, options Options) *Client {
 	network := tracker.View.Network()
 	stored, _ := clients.LoadOrStore(tracker, &Client{
-		network:      network,
-		options:      options,
-		tracker:      tracker,
-		view:         tracker.View,
-		roster:       tracker.Roster,
-		reader:       published.NewReader(tracker),
-		searcher:     search.New(tracker),
-		transcripts:  transcript.NewFetcher(tracker),
-		submitter:    newSubmitter(tracker.View, tracker.Roster),
-		getEncryptor: sync.OnceValues(func() (*protocol.Encryptor, error) { return protocol.NewEncryptor(network) }),
-		clients:      clients,
+		network:     network,
+		options:     options,
+		tracker:     tracker,
+		view:        tracker.View,
+		roster:      tracker.Roster,
+		reader:      published.NewReader(tracker),
+		searcher:    search.New(tracker),
+		transcripts: transcript.NewFetcher(tracker),
+		submitter:   newSubmitter(tracker.View, tracker.Roster),
+		clients:     clients,
 	})
 	return stored.(*Client)
 }

@@ -34,14 +34,15 @@ func (e *SubmissionError) Unwrap() error { return e.Err }
 // submissions, so save the result before sending it.
 //
 // With a nil issuerKey they are unsigned. Any other key must be an issuer at label.
-// Encrypt is offline, except that it asks for amendments before it refuses a key.
+// Encrypt is offline, except that it asks for amendments before it refuses an issuer key, and in a
+// network with key epochs if no header that it has verified determines the encryption key of label.
 func (c *Client) Encrypt(
 	label uint64, payloads []protocol.Payload, issuerKey crypto.Signer,
 ) ([]*protocol.Submission, error) {
 	if label < 1 || label > protocol.MaxRound {
 		return nil, fmt.Errorf("%w: %d, expected 1 to %d", ErrWrongLabel, label, uint64(protocol.MaxRound))
 	}
-	encryptor, err := c.getEncryptor()
+	encryptor, err := c.tracker.GetEncryptor(label)
 	if err == nil && !isKeyAbsent(issuerKey) {
 		err = c.checkIssuer(label, issuerKey)
 	}
@@ -68,12 +69,14 @@ func (c *Client) Encrypt(
 //
 // issuerKey is an ed25519.PrivateKey, or any Ed25519 signer that is safe for
 // concurrent use, such as a key in an HSM or KMS. A key that is not an issuer at a
-// submission's label is refused with protocol.ErrUnknownIssuer. To learn of added
-// and revoked keys, Authorize asks for the amendments once a round. If no operator
+// submission's label is refused with protocol.ErrUnknownIssuer. To learn of issuers
+// and encryption keys, Authorize asks for the amendments once a round. If no operator
 // answers within three seconds, it goes by those that it knows.
 func (c *Client) Authorize(round uint64, submissions []*protocol.Submission, issuerKey crypto.Signer) error {
+	// An amendment applies protocol.AmendmentDelay rounds after its adoption, and a key later still.
+	c.tracker.RefreshIfOlder(c.network.RoundDuration)
 	var labels []uint64
-	for index, err := range c.proofs.verifyProofs(c.network.ID, submissions) {
+	for index, err := range c.proofs.verifyProofs(c.view, submissions) {
 		label := submissions[index].Label()
 		if err == nil && max(label, round)-min(label, round) > 1 {
 			err = fmt.Errorf("%w: %d, expected round %d or an adjacent one", ErrWrongLabel, label, round)
@@ -84,8 +87,6 @@ func (c *Client) Authorize(round uint64, submissions []*protocol.Submission, iss
 			labels = append(labels, label)
 		}
 	}
-	// An amendment applies protocol.AmendmentDelay rounds after its adoption.
-	c.tracker.RefreshIfOlder(c.network.RoundDuration)
 	for _, label := range labels {
 		if err := c.checkIssuer(label, issuerKey); err != nil {
 			return err

@@ -286,7 +286,7 @@ func (r *jobRun) sendRemainder(ctx context.Context, log *submitstate.ReceiptLog)
 			r.job.OnProgress(len(batch))
 		}
 	})
-	r.Client.rejectForeignSubmissions(unverified, results)
+	r.Client.rejectForeignSubmissions(ctx, unverified, results)
 	for i, result := range results {
 		r.Results[indexes[i]] = result
 	}
@@ -295,7 +295,7 @@ func (r *jobRun) sendRemainder(ctx context.Context, log *submitstate.ReceiptLog)
 // rejectForeignSubmissions replaces wire.CodeExpired in the result of each submission whose proof fails. Operators
 // check the label first, and the ID of another network's submission has an expiry proof here, even if that network
 // has published it.
-func (c *Client) rejectForeignSubmissions(submissions []*protocol.Submission, results []Result) {
+func (c *Client) rejectForeignSubmissions(ctx context.Context, submissions []*protocol.Submission, results []Result) {
 	var indexes []int
 	var expired []*protocol.Submission
 	for index, submission := range submissions {
@@ -303,8 +303,10 @@ func (c *Client) rejectForeignSubmissions(submissions []*protocol.Submission, re
 			indexes, expired = append(indexes, index), append(expired, submission)
 		}
 	}
-	for i, err := range protocol.VerifySubmissionProofs(c.network.ID, expired) {
-		if err != nil {
+	for i, err := range c.tracker.VerifyProofs(ctx, expired) {
+		if errors.Is(err, protocol.ErrUnknownKey) {
+			results[indexes[i]].Err = fmt.Errorf("%w: no operator has served round %d", protocol.ErrUnknownKey, expired[i].Label())
+		} else if err != nil {
 			results[indexes[i]].Err = wire.NewProblem(wire.CodeInvalidSubmission,
 				"the submission is damaged or is not for network %s; if it is for another, only that network's file shows its ID and its outcome", c.network.ID)
 		}

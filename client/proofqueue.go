@@ -4,6 +4,7 @@ import (
 	"runtime"
 	"sync"
 
+	"petrel.example/petrel/internal/netview"
 	"petrel.example/petrel/protocol"
 )
 
@@ -24,10 +25,10 @@ type proofBatch struct {
 	done        chan struct{}
 }
 
-// verifyProofs returns the result of protocol.VerifySubmissionProofs.
-func (q *proofQueue) verifyProofs(networkID protocol.Hash, submissions []*protocol.Submission) []error {
+// verifyProofs returns the result of protocol.Configuration.VerifySubmissionProofs.
+func (q *proofQueue) verifyProofs(view *netview.View, submissions []*protocol.Submission) []error {
 	if len(submissions) >= maxQueuedProofCount {
-		return protocol.VerifySubmissionProofs(networkID, submissions)
+		return view.Configuration().VerifySubmissionProofs(submissions)
 	}
 	q.mutex.Lock()
 	if q.next == nil {
@@ -37,16 +38,16 @@ func (q *proofQueue) verifyProofs(networkID protocol.Hash, submissions []*protoc
 	batch.submissions = append(batch.submissions, submissions...)
 	if !q.isRunning {
 		q.isRunning = true
-		go q.runBatches(networkID)
+		go q.runBatches(view)
 	}
 	q.mutex.Unlock()
 	<-batch.done
 	return batch.verdicts[offset:][:len(submissions)]
 }
 
-func (q *proofQueue) runBatches(networkID protocol.Hash) {
+func (q *proofQueue) runBatches(view *netview.View) {
 	for batch := q.takeBatch(); batch != nil; batch = q.takeBatch() {
-		batch.verdicts = protocol.VerifySubmissionProofs(networkID, batch.submissions)
+		batch.verdicts = view.Configuration().VerifySubmissionProofs(batch.submissions)
 		close(batch.done)
 	}
 }

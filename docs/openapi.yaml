@@ -475,6 +475,25 @@ components:
         amendments: {type: array, items: {$ref: "#/components/schemas/AdoptedAmendment"}}
         header: {$ref: "#/components/schemas/SignedHeader"}
         keys: {type: array, items: {$ref: "#/components/schemas/JointKey"}, description: "The keys that `header` names, except for the network's first key."}
+    KeyStatus:
+      description: The operator's view of the encryption keys. Absent unless the network has key epochs.
+      type: object
+      required: [id, first_label, age_seconds, next_first_label, lacks_share]
+      properties:
+        id: {$ref: "#/components/schemas/Bytes32"}
+        first_label: {$ref: "#/components/schemas/RoundNumber"}
+        age_seconds: {type: number}
+        next_id: {$ref: "#/components/schemas/Bytes32"}
+        next_first_label: {$ref: "#/components/schemas/RoundNumber"}
+        lacks_share: {type: boolean}
+        failure:
+          description: The last attempt to replace the latest key, if that has failed.
+          type: object
+          required: [expiry_round, reason, blockers]
+          properties:
+            expiry_round: {$ref: "#/components/schemas/RoundNumber"}
+            reason: {type: string, description: "absent, no_dealing, invalid_message, no_approval, not_adopted or local_failure"}
+            blockers: {type: array, items: {$ref: "#/components/schemas/OperatorIndex"}}
     JointKey:
       type: object
       required: [commitments]
@@ -568,7 +587,7 @@ components:
         version: {type: string}
         kernel: {type: string}
         state: {type: string, enum: [ready, recovering, no_quorum, halted]}
-        reason: {type: string, description: "Why the state is not ready: catching_up, data_lost, abstaining, no_quorum, forked, disk_full, storage_failed, job_failed, no_workers, round_stalled or wrong_clock. Later releases may add values."}
+        reason: {type: string, description: "Why the state is not ready: catching_up, data_lost, abstaining, no_quorum, forked, disk_full, storage_failed, job_failed, no_workers, no_key_share, round_stalled or wrong_clock. Later releases may add values."}
         detail: {type: string, description: "The reason as a sentence for people."}
         failure_margin: {type: integer, description: "The ready operators that this one knows of, minus the quorum. In the state no_quorum, a peer that is heard and has no fault of its own counts as ready. Slow operators lower it, but not below 0."}
         observed_slow: {type: array, items: {$ref: "#/components/schemas/OperatorIndex"}, description: "The peers whose links to this operator are slow or lossy, and this operator if its own machine is slow. Absent if empty."}
@@ -583,6 +602,7 @@ components:
         disk_free_bytes: {type: integer}
         disk_days_left: {type: number}
         transcripts: {$ref: "#/components/schemas/TranscriptStatus"}
+        key: {$ref: "#/components/schemas/KeyStatus"}
         workers: {type: array, items: {$ref: "#/components/schemas/WorkerStatus"}, description: "Absent unless the operator is a pool of machines."}
     WorkerStatus:
       type: object

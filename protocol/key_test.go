@@ -22,7 +22,9 @@ func TestKeyEpochNetworkVectors(t *testing.T) {
 			members := networkMembers{"key_epoch_duration_seconds": json.RawMessage(testCase[0])}
 			file.AddCase("key_epoch_duration_seconds set to "+testCase[0], members, false, testCase[1])
 		}
-		unmarked := testnet.New(3, func(p *protocol.NetworkProposal) { p.KeyEpochDuration = protocol.DefaultKeyEpochDuration })
+		unmarked := testnet.NewWithMarker(protocol.MinSizeMarker, 3, func(p *protocol.NetworkProposal) {
+			p.KeyEpochDuration = protocol.DefaultKeyEpochDuration
+		})
 		file.AddCase("key epochs without marker 3", splitMembers(unmarked.Encode()), false, "requires marker 3")
 	}
 	vectorfile.RunCasesInNetwork(t, "key-epochs/networks.json", testnet.NewRotating, addCases, evaluateNetwork)

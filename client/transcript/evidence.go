@@ -41,7 +41,7 @@ func (f *Fetcher) ReadEvidence(
 	return useEvidence(items, files)
 }
 
-// VerifySavedEvidence runs verify.Evidence on private copies of the files in directory,
+// VerifySavedEvidence runs verify.ConfiguredEvidence on private copies of the files in directory,
 // so that a writer cannot change them between their hash and their use.
 func (f *Fetcher) VerifySavedEvidence(ctx context.Context, item protocol.Evidence, directory string) error {
 	files := download.LocationCopy{Context: ctx, HTTPClient: f.httpClient, Location: directory, Files: new(download.Set), GetMaxSize: func(string) (int64, error) {
@@ -49,7 +49,7 @@ func (f *Fetcher) VerifySavedEvidence(ctx context.Context, item protocol.Evidenc
 		return evidence.GetMaxFileSize(), err
 	}}
 	defer files.Files.Close()
-	return verify.Evidence(ctx, f.network, item, files)
+	return verify.ConfiguredEvidence(ctx, f.view.Configuration(), item, files)
 }
 
 func (f *Fetcher) downloadEvidence(ctx context.Context, url string, files *download.Set) ([]protocol.Evidence, error) {

@@ -34,6 +34,7 @@ const (
 	UnreadyRoundStalled  UnreadyReason = "round_stalled"  // A round has missed its deadline in spite of a quorum.
 	UnreadyWrongClock    UnreadyReason = "wrong_clock"    // Its clock is over a minute from those of most peers.
 	UnreadyNoWorkers     UnreadyReason = "no_workers"     // It has a pool, and none of its workers can work.
+	UnreadyNoKeyShare    UnreadyReason = "no_key_share"   // It has lost its share, and still takes submissions.
 	// UnreadyPartlyConnected occurs only in a PeerStatus: that peer lacks a link to another ready operator.
 	UnreadyPartlyConnected UnreadyReason = "partly_connected"
 )
@@ -73,6 +74,8 @@ type Status struct {
 	DiskDaysLeft *float64 `json:"disk_days_left,omitempty"`
 	// Transcripts is nil if the operator's release does not count copies.
 	Transcripts *TranscriptStatus `json:"transcripts,omitempty"`
+	// Key is nil unless the network has key epochs.
+	Key *KeyStatus `json:"key,omitempty"`
 	// Workers is empty unless the operator is a pool of machines.
 	Workers []WorkerStatus `json:"workers,omitempty"`
 }

@@ -69,7 +69,7 @@ func (t *Tracker) FindOpenNetwork(ctx context.Context) (*Tracker, error) {
 func (t *Tracker) FindSubmissionNetwork(ctx context.Context, submission *protocol.Submission) (*Tracker, error) {
 	for candidate := t; ; {
 		refreshErr := candidate.RefreshConfiguration(ctx) // It also finds operators that have moved.
-		if protocol.VerifySubmissionProofs(candidate.network.ID, []*protocol.Submission{submission})[0] == nil {
+		if candidate.VerifyProofs(ctx, []*protocol.Submission{submission})[0] == nil {
 			return candidate, nil // Sending reports an outage.
 		}
 		successor, err := candidate.OpenSuccessor(ctx)

@@ -1,4 +1,4 @@
-// Package netview holds what a client has verified about one network: its amendments, its
+// Package netview holds what a client has verified about one network: its amendments, keys and
 // headers, the operators' addresses and their clock. It sends no request.
 package netview
 
@@ -24,6 +24,12 @@ type View struct {
 
 	network       *protocol.Network
 	configuration atomic.Pointer[protocol.Configuration]
+	// mutex guards keys and keyRound, and the replacement of configuration.
+	mutex sync.Mutex
+	keys  map[protocol.Hash]*epochKey // By key ID, without the first key.
+	// keyRound is the round of the highest header whose keys the configuration has.
+	keyRound          uint64
+	getFirstEncryptor func() (*protocol.Encryptor, error)
 	// batchMutexes is indexed by the first byte of a batch's root.
 	batchMutexes [256]sync.Mutex
 }
@@ -31,6 +37,7 @@ type View struct {
 // New returns the view that network alone gives.
 func New(network *protocol.Network) *View {
 	v := &View{Verifier: protocol.NewCachingVerifier(network), network: network}
+	v.getFirstEncryptor = sync.OnceValues(func() (*protocol.Encryptor, error) { return protocol.NewEncryptor(network) })
 	v.Headers.headers = map[uint64]protocol.SignedHeader{}
 	v.configuration.Store(protocol.NewConfiguration(network))
 	return v
@@ -96,13 +103,14 @@ func (v *View) AdoptAmendments(document *wire.Amendments, header *protocol.Heade
 	} else if err := configuration.VerifyApprovals(v.Verifier); err != nil { // A mirror publishes them.
 		return 0, err
 	}
-	for {
-		current := v.Configuration()
-		isNewer := len(configuration.Amendments(protocol.MaxRound)) > len(current.Amendments(protocol.MaxRound))
-		if !isNewer || v.configuration.CompareAndSwap(current, configuration) {
-			return header.Round, nil
-		}
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	current := v.Configuration()
+	if len(configuration.Amendments(protocol.MaxRound)) <= len(current.Amendments(protocol.MaxRound)) {
+		configuration = current
 	}
+	v.configuration.Store(configuration.WithKeys(v.adoptKeys(current.Keys(), *header, document)))
+	return header.Round, nil
 }
 
 // IsAfterLastRound allows for the round after the final one, which is published empty so that expiry proofs exist.

@@ -81,6 +81,10 @@ func (b backend) OpenTranscriptFile(round uint64, name string) (api.File, error)
 	return convertFile(b.getNode().getTranscriptArchive().OpenTranscriptFile(round, name))
 }
 
+func (b backend) GetJointKeys() map[protocol.Hash]protocol.JointKey {
+	return b.getNode().loop.GetStatus().JointKeys
+}
+
 func (b backend) GetAmendments() []protocol.AdoptedAmendment {
 	return b.getNode().loop.GetStatus().Configuration.Amendments(protocol.MaxRound)
 }

@@ -79,6 +79,8 @@ type Backend interface {
 
 	// GetAmendments returns the adopted amendments in order, at least up to the latest round.
 	GetAmendments() []protocol.AdoptedAmendment
+	// GetJointKeys returns the known commitments of the latest keys but the first, by key ID.
+	GetJointKeys() map[protocol.Hash]protocol.JointKey
 	// GetEvidence returns the proofs of misbehaviour that the operator holds.
 	GetEvidence() []roundrecord.Evidence
 	// OpenEvidenceFile opens a file that roundrecord.Evidence.Files names.

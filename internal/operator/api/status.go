@@ -63,6 +63,11 @@ func (s *Server) encodeAmendments() ([]byte, error) {
 			return nil, err
 		}
 		document.Header = &round.SignedHeader
+		for _, keyID := range []protocol.Hash{round.KeyID, round.NextKeyID} {
+			if key, isKnown := s.backend.GetJointKeys()[keyID]; isKnown {
+				document.Keys = append(document.Keys, key)
+			}
+		}
 	}
 	return json.Marshal(document)
 }

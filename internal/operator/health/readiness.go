@@ -88,6 +88,8 @@ func assessReadiness(status *replica.Status, local Fault, quorum int) Readiness 
 		result.State, result.Fault = wire.StateRecovering, newFault(wire.UnreadyCatchingUp, "the operator has fallen behind its peers")
 	case status.Cause == liveness.CauseWrongClock:
 		result.Fault = newFault(wire.UnreadyWrongClock, "the clock is far from those of most peers")
+	case status.Cause == liveness.CauseNoKeyShare:
+		result.Fault = newFault(wire.UnreadyNoKeyShare, "the operator has lost its key share, and counts as down until the next key")
 	case status.Cause != "": // Peers do not count an operator with any cause.
 		result.Fault = newFault(ConvertCause(status.Cause), "the operator cannot finish a round")
 	case peerCount+1 < quorum:
@@ -124,11 +126,12 @@ func countReadyPeers(status *replica.Status) (count int) {
 
 // GetAdmissionHealth makes an unready operator refuse submissions. The exception is one that reaches a quorum
 // whose members claim not to hear each other: malicious peers could claim that to every operator.
+// An entry needs no key share.
 func (m *Monitor) GetAdmissionHealth() admission.Health {
 	status := m.loop.GetStatus()
 	isRunning := !m.loop.IsStopped() && !status.IsHalted
 	health := admission.Health{IsRecovering: isRunning && status.IsRecovering, HasQuorum: isRunning && status.HasQuorum && !m.loop.IsStale(status)}
-	if current := m.GetReadiness(); current.State != wire.StateNoQuorum {
+	if current := m.GetReadiness(); current.State != wire.StateNoQuorum && current.Reason != wire.UnreadyNoKeyShare {
 		health.UnreadyReason = current.Reason
 	}
 	if isRunning {

@@ -79,6 +79,9 @@ func NewWithMarker(lastMarker protocol.Marker, operatorCount int, options ...fun
 	for _, applyOption := range options {
 		applyOption(&n.NetworkProposal)
 	}
+	if lastMarker == protocol.OnTimeMarker {
+		n.CeremonyID = protocol.NewCeremonyID(seed, n.GetLastMarker())
+	}
 	n.generateJointKey()
 	return n
 }

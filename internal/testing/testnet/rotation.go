@@ -12,7 +12,7 @@ func NewRotating(operatorCount int, options ...func(*protocol.NetworkProposal)) 
 	options = append(options, func(proposal *protocol.NetworkProposal) {
 		proposal.KeyEpochDuration = time.Duration(protocol.MinEpochRoundCount) * proposal.RoundDuration
 	})
-	return NewWithMarker(protocol.KeyEpochMarker, operatorCount, options...)
+	return New(operatorCount, options...)
 }
 
 // RotateKey returns n with a fresh key, and the approved amendment by which that replaces the key of n.

@@ -27,7 +27,7 @@ var ErrEvidenceFile = errors.New("bad evidence file")
 func VerifyEvidence(ctx context.Context, source *client.Client, location string, handleEvidence func(protocol.Evidence) error) error {
 	verifyItems := func(items []protocol.Evidence, files fs.FS) error {
 		return verifyEach(items, handleEvidence, func(evidence protocol.Evidence) (protocol.Evidence, error) {
-			return evidence, verify.Evidence(ctx, source.Network(), evidence, files)
+			return evidence, verify.ConfiguredEvidence(ctx, source.Configuration(), evidence, files)
 		})
 	}
 	if wire.IsURL(location) {

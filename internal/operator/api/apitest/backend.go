@@ -40,7 +40,7 @@ func (memoryFile) Close() error { return nil }
 func (b *backend) Submit(_ context.Context, encoded [][]byte) []wire.SubmitResult {
 	submissions, _ := roundrecord.SplitSubmissions(slices.Concat(encoded...))
 	results, indexesByLabel := make([]wire.SubmitResult, len(submissions)), map[uint64][]int{}
-	for i, err := range protocol.NewConfiguration(b.Network.Network).VerifySubmissions(submissions) {
+	for i, err := range b.verifySubmissions(submissions) {
 		switch label, refusal := submissions[i].Label(), b.server.faults.Load().Refusal; {
 		case refusal != nil:
 			results[i].Problem = refusal

@@ -39,7 +39,8 @@ type Cluster struct {
 	mutex         sync.Mutex
 	batches       []testnet.Batch // Those that no round has published yet.
 	rounds        []publishedRound
-	roundAdded    chan struct{} // Closed and replaced at each publication.
+	rotations     []*testnet.Network // The results of AdoptKey.
+	roundAdded    chan struct{}      // Closed and replaced at each publication.
 	evidence      []roundrecord.Evidence
 	evidenceFiles map[protocol.Hash][]byte
 }
@@ -170,7 +171,7 @@ func (c *Cluster) PublishRound(amendments ...protocol.Amendment) *testnet.Transc
 			plan.Batches = append(plan.Batches, batch)
 		}
 	}
-	transcript := c.NewTranscript(plan)
+	transcript := c.findKey(number).NewTranscript(plan)
 	c.batches, c.rounds = later, append(c.rounds, publishedRound{transcript, transcript.Publish()})
 	close(c.roundAdded)
 	c.roundAdded = make(chan struct{})

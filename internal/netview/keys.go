@@ -1,0 +1,59 @@
+package netview
+
+import (
+	"fmt"
+
+	"petrel.example/petrel/client/wire"
+	"petrel.example/petrel/protocol"
+)
+
+// epochKey is a later key of the network, with its encryptor once that has been needed.
+type epochKey struct {
+	joint     protocol.JointKey
+	encryptor *protocol.Encryptor
+}
+
+// adoptKeys returns keys with those of the verified header, and keeps their commitments from document.
+// No key comes from anywhere else: an approved key need not have been adopted. It requires v.mutex.
+func (v *View) adoptKeys(keys protocol.KeySchedule, header protocol.Header, document *wire.Amendments) protocol.KeySchedule {
+	keys, v.keyRound = keys.FollowHeader(header), max(v.keyRound, header.Round)
+	kept := map[protocol.Hash]*epochKey{}
+	for _, epoch := range keys[max(len(keys)-maxKeptKeyCount, 0):] {
+		if key := v.keys[epoch.ID]; key != nil {
+			kept[epoch.ID] = key
+		} else if joint, err := protocol.FindJointKey(v.network.ID, epoch.ID, document.Keys); err == nil {
+			kept[epoch.ID] = &epochKey{joint: joint}
+		}
+	}
+	v.keys = kept
+	return keys
+}
+
+// maxKeptKeyCount covers the next key, the current one, and the one before.
+const maxKeptKeyCount = 3
+
+// IsKeyDetermined reports whether a verified header determines the key of label, or the network is not known to rotate.
+func (v *View) IsKeyDetermined(label uint64) bool {
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	return label <= v.keyRound+protocol.KeyDelay || !v.Configuration().LatestSettings().HasKeyEpochs
+}
+
+// GetEncryptor returns the encryptor of the key of label, or of the latest key if label is not determined.
+func (v *View) GetEncryptor(label uint64) (_ *protocol.Encryptor, err error) {
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	keyID := v.Configuration().Keys().Find(label).ID
+	key := v.keys[keyID]
+	switch {
+	case keyID == v.network.ID:
+		return v.getFirstEncryptor()
+	case key == nil && keyID.IsZero():
+		return nil, fmt.Errorf("%w: the key of label %d has been replaced", protocol.ErrUnknownKey, label)
+	case key == nil:
+		return nil, fmt.Errorf("%w: no operator has served key %s of label %d", protocol.ErrUnknownKey, keyID, label)
+	case key.encryptor == nil:
+		key.encryptor, err = protocol.NewEpochEncryptor(v.network, key.joint)
+	}
+	return key.encryptor, err
+}
