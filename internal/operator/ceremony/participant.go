@@ -170,11 +170,12 @@ func (p *participant) adoptNetwork(network *protocol.Network) error {
 }
 
 // deriveCeremonyID hashes the nonces of all processes. It is fresh if any one of them is.
-func deriveCeremonyID(fingerprint protocol.Hash, nonces []protocol.Hash) protocol.Hash {
+func deriveCeremonyID(proposal *protocol.NetworkProposal, nonces []protocol.Hash) protocol.Hash {
+	fingerprint := proposal.Fingerprint()
 	state := fiatshamir.New("petrel/v1/dkg/ceremony")
 	state.AppendBytes(fingerprint[:])
 	for _, nonce := range nonces {
 		state.AppendBytes(nonce[:])
 	}
-	return protocol.NewCeremonyID(protocol.Hash(state.DeriveSeed("id")), protocol.OnTimeMarker)
+	return protocol.NewCeremonyID(protocol.Hash(state.DeriveSeed("id")), proposal.GetLastMarker())
 }

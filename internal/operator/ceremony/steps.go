@@ -153,7 +153,7 @@ func (p *participant) finishStep() error {
 
 // startAttempt deals fresh secrets under the ceremony ID of the current nonces.
 func (p *participant) startAttempt() error {
-	ceremony := newCeremony(p.proposal, deriveCeremonyID(p.proposal.Fingerprint(), p.getNonces()))
+	ceremony := newCeremony(p.proposal, deriveCeremonyID(p.proposal, p.getNonces()))
 	dealing, err := ceremony.CreateDealing(p.self)
 	if err != nil {
 		return err

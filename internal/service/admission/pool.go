@@ -79,7 +79,9 @@ func (s *Service) sendWindows(ctx context.Context, worker pool.Member) {
 			current := intake.Window{Configuration: window.Configuration, ConfiguredLabel: window.ConfiguredLabel, PublishedRound: window.PublishedRound}
 			if current != sent {
 				sent = current
-				windowMethod.Call(ctx, worker, windowUpdate{sent.Configuration.Amendments(protocol.MaxRound), sent.ConfiguredLabel, sent.PublishedRound})
+				windowMethod.Call(ctx, worker, windowUpdate{
+					sent.Configuration.Amendments(protocol.MaxRound), sent.Configuration.Keys(), sent.ConfiguredLabel, sent.PublishedRound,
+				})
 			}
 		}
 		select {

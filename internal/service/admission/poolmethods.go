@@ -30,6 +30,7 @@ const (
 // windowUpdate is the part of an intake.Window that decides which batches are stored.
 type windowUpdate struct {
 	Amendments                      []protocol.AdoptedAmendment
+	Keys                            protocol.KeySchedule
 	ConfiguredLabel, PublishedRound uint64
 }
 

@@ -72,6 +72,7 @@ func (w *Worker) setWindow(_ context.Context, update windowUpdate) (pool.Empty, 
 		w.config.Logger.Error("cannot follow the coordinator's amendments", "error", err)
 		return pool.Empty{}, err
 	}
+	configuration = configuration.WithKeys(update.Keys)
 	window := &intake.Window{Configuration: configuration, ConfiguredLabel: update.ConfiguredLabel, PublishedRound: update.PublishedRound}
 	w.window.Store(window)
 	w.setHasWindow()
