@@ -220,7 +220,7 @@ func TestRepeatedShuffleDropsThePartialLastList(t *testing.T) {
 	last := r.attempt.Lists[len(rosterOrder)]
 	r.fixture.HandleResult(job.Progress{Task: r.work.FindTask(workspace.TaskKey{Kind: workspace.FetchTask, File: last}).Task, HeldSize: 1, Size: 2})
 	r.work.DropFile(r.attempt.Lists[2])
-	if r.runFor(timing.PlanInterval); r.work.FindFile(last).Supply.HasBytes || r.getSource(last) == 0 {
+	if r.runFor(timing.PlanInterval); r.work.FindFile(last).HasBytes || r.getSource(last) == 0 {
 		t.Error("the download of the last list did not start again")
 	}
 }

@@ -12,6 +12,9 @@ const (
 	sliceStepCount        = 4 // To share, combine, send and check a slice.
 )
 
+// ringCount is the number of ring orders in an epoch, and so of the honest successors of a malicious shuffler.
+const ringCount = 2
+
 // MixAssumptions are the conditions under which GetMixBound holds.
 type MixAssumptions struct {
 	OperatorCount, Quorum int
@@ -51,7 +54,7 @@ func GetMixBound(assumed MixAssumptions, maliciousCount int) (bound MixBound) {
 			proofTime+2*broadcastTime+t.Step,                    // Two neighbors disagree on a projection.
 			proofTime+fileTime+broadcastTime+2*verificationTime) // A proof is invalid.
 		bound.Budgets += t.GetBudget() + timing.PlanInterval
-		bound.Sources += time.Duration(assumed.Quorum) * (t.GetTurn() + timing.PlanInterval)
+		bound.Sources += time.Duration(assumed.Quorum)*(t.Step/2+t.Stall+timing.PlanInterval) + ringCount*t.Step/2
 	}
 	// Either an attempt without malicious shufflers follows, or the last one counted above is valid.
 	// Each operator then combines the slice of its malicious shuffler again.

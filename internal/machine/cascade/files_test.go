@@ -12,7 +12,7 @@ import (
 	"petrel.example/petrel/protocol"
 )
 
-// Peers choose the content of a hint and of a private copy, and can make it that of any other file.
+// Peers choose the content of a hint, and can make it that of any other file.
 func TestTranscriptTakesEachFileByItsName(t *testing.T) {
 	r := newGatedRound()
 	c := r.log.ListChains()[1]
@@ -37,9 +37,8 @@ func TestTranscriptTakesEachFileByItsName(t *testing.T) {
 
 func TestStatusOffersContentOnlyUnderItsName(t *testing.T) {
 	holder, r, hash := newOpenedRound(4), newOpenedRound(1), protocol.Hash{9}
-	held, copied := holder.attempt.Lists[1], holder.attempt.Lists[2]
-	copied.Holder = 7
-	holder.work.OpenFile(held).Hash, holder.work.OpenFile(copied).Hash = hash, hash
+	held := holder.attempt.Lists[1]
+	holder.work.OpenFile(held).Hash = hash
 	holder.runFor(timing.StatusInterval)
 	r.fixture.HandleMessage(4, *holder.statuses.GetStatus(4))
 	for _, list := range r.attempt.Lists {

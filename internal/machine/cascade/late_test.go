@@ -8,7 +8,6 @@ import (
 	"petrel.example/petrel/internal/machine/cascade/job"
 	"petrel.example/petrel/internal/machine/cascade/timing"
 	"petrel.example/petrel/internal/machine/cascade/workspace"
-	"petrel.example/petrel/protocol"
 )
 
 func (r *testRun) makeLate() {
@@ -16,10 +15,10 @@ func (r *testRun) makeLate() {
 	r.runFor(timing.PlanInterval)
 }
 
-// listSources returns the peers from which file or a copy of it is downloading.
+// listSources returns the peers from which file is downloading.
 func (r *testRun) listSources(file job.File) (peers []int) {
 	for _, t := range r.work.ListTasks() {
-		if t.Key.Kind == workspace.FetchTask && t.IsRunning() && t.Key.File.GetOriginal() == file {
+		if t.Key.Kind == workspace.FetchTask && t.IsRunning() && t.Key.File == file {
 			peers = append(peers, t.Source)
 		}
 	}
@@ -42,43 +41,44 @@ func TestDelayerIsAccusedOnlyInLateRound(t *testing.T) {
 	}
 }
 
-func TestLateRoundDownloadsOverdueListFromAllHolders(t *testing.T) {
+func TestLateRoundResumesAnOverdueListAtItsHolders(t *testing.T) {
 	r, signedHash := newOpenedRound(1), getTestHash(job.ListFile, 2)
 	r.makeLate()
 	r.receiveRecords(newChainRecords(decidedInput, rosterOrder...).Records[0], signAccusation(7, 7))
-	r.announceList(2, 4, 5, 6, 7)
+	r.announceList(2, 5, 6, 7)
 	list := r.attempt.Lists[1]
 	// Operator 3 does not complain, but misses its allowance.
 	if r.runFor(2 * r.timing.Step); !slices.Equal(r.listSources(list), []int{2}) {
 		t.Fatalf("sources %v, expected only the origin", r.listSources(list))
 	}
-	if r.runFor(r.timing.GetBroadcastTime(8)); !slices.Equal(r.listSources(list), []int{2, 4, 5, 6}) {
-		t.Fatalf("sources %v, expected the origin and the holders that are not excluded", r.listSources(list))
+	for r.getSource(list) == 2 {
+		r.runFor(timing.PlanInterval)
 	}
-	wrongCopy, signedCopy := list, list
-	wrongCopy.Holder, signedCopy.Holder = 4, 5
-	r.finishTask(workspace.FetchTask, wrongCopy, protocol.Hash{1})
-	if r.runFor(workspace.RetryDelay - timing.PlanInterval); !slices.Equal(r.listSources(list), []int{2, 5, 6}) || r.work.IsHeld(wrongCopy) {
-		t.Fatalf("sources %v after a wrong copy from operator 4, which is held: %t", r.listSources(list), r.work.IsHeld(wrongCopy))
+	fetch := r.work.FindTask(workspace.TaskKey{Kind: workspace.FetchTask, File: list})
+	if fetch.Source != 6 || fetch.SignedHash != signedHash {
+		t.Fatalf("source %d and hash %v, expected the nearest holder that is not excluded, and the signed hash",
+			fetch.Source, fetch.SignedHash)
 	}
-	if r.runFor(timing.PlanInterval); !slices.Equal(r.listSources(list), []int{2, 4, 5, 6}) {
-		t.Fatalf("sources %v, expected operator 4 again after retryDelay", r.listSources(list))
-	}
-	r.finishTask(workspace.FetchTask, signedCopy, signedHash)
-	r.runFor(timing.PlanInterval)
-	if r.finishTask(workspace.CopyTask, list, signedHash); r.work.GetHash(list) != signedHash || r.listSources(list) != nil {
-		t.Errorf("hash %v and sources %v, expected the signed hash and no download", r.work.GetHash(list), r.listSources(list))
+	r.fixture.HandleResult(job.Progress{Task: fetch.Task, HeldSize: 1, Size: 2})
+	r.fixture.HandleResult(job.Rejected{Task: fetch.Task, Operator: 6})
+	r.runFor(3 * timing.PlanInterval)
+	if r.getSource(list) != 5 || !r.work.FindFile(list).HasBytes || !r.downloads.GetFailedPeers().Contains(6) {
+		t.Errorf("source %d after a wrong chunk from operator 6, expected operator 5 and the verified bytes",
+			r.getSource(list))
 	}
 }
 
-func TestLateShufflerTakesItsWholeInputFromOneSource(t *testing.T) {
+func TestLateShufflerKeepsNoUnverifiedBytesOfAnEarlierSource(t *testing.T) {
 	r := newOpenedRound(3)
 	r.makeLate()
+	list := r.attempt.Lists[1]
+	r.fixture.HandleResult(job.Progress{HeldSize: 1, Size: 2,
+		Task: r.work.FindTask(workspace.TaskKey{Kind: workspace.FetchTask, File: list}).Task})
 	r.receiveRecords(newChainRecords(decidedInput, rosterOrder...).Records[0])
 	r.announceList(2, 5)
-	r.runFor(r.timing.GetTurn())
-	if sources := r.work.OpenFile(r.attempt.Lists[1]).Supply.Sources; sources != machine.NewOperatorSet(5) {
-		t.Errorf("the input has bytes from %09b, expected only from operator 5", sources)
+	r.runFor(r.timing.GetTurn() + timing.PlanInterval)
+	if state := r.work.FindFile(list); r.getSource(list) != 5 || state.HasBytes || state.UnverifiedSources != 0 {
+		t.Errorf("source %d and state %+v, expected an empty file from operator 5", r.getSource(list), state)
 	}
 }
 

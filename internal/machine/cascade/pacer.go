@@ -20,9 +20,8 @@ const (
 	// A silent peer is awaited for this fraction of the work that its exclusion would discard.
 	restartCostDivisor = 4
 
-	// LateRoundAge is the time from the cutoff after which a round is late. Relays and resumed downloads make the
-	// usual round fast, but a delay that they cause is attributed to nobody. A late round disables both, so that
-	// GetMixBound holds.
+	// LateRoundAge is the time from the cutoff after which a round is late. Relays make the usual round fast, but
+	// a delay that they cause is attributed to nobody. A late round disables them, so that GetMixBound holds.
 	LateRoundAge = 20 * time.Second
 	// MaxLateStep limits the step of a late round, which peers could lengthen by slowing probes and causing work.
 	MaxLateStep = 470 * time.Millisecond

@@ -60,7 +60,7 @@ func (s *shuffler) planOwnStage() {
 	// If the input turns out to differ from the signed list, dropping it removes this
 	// task. So a finished task has consumed exactly the bytes that are held.
 	shuffled := s.work.PlanTask(key, func(t *workspace.Task) job.Job {
-		if last := s.work.FindFile(a.GetLastList()); last != nil && last.Supply.HasBytes {
+		if last := s.work.FindFile(a.GetLastList()); last != nil && last.HasBytes {
 			s.work.DropFile(last.File) // Those bytes derive from the output that this job replaces.
 		}
 		t.Inputs, t.Outputs = []job.File{input}, []job.File{output, columnA}

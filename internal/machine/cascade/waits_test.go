@@ -39,7 +39,11 @@ func TestSlowWrongListsDoNotOutlastTheReceiversBudget(t *testing.T) {
 		if fetch := r.work.OpenFile(list).Writer; fetch != nil {
 			r.fixture.HandleResult(job.Progress{Task: fetch.Task, HeldSize: 99, Size: 100})
 			r.runFor(r.timing.Step)
-			r.fixture.HandleResult(job.Done{Task: fetch.Task, Hashes: []protocol.Hash{{99}}})
+			if fetch.SignedHash.IsZero() {
+				r.fixture.HandleResult(job.Done{Task: fetch.Task, Hashes: []protocol.Hash{{99}}})
+			} else {
+				r.fixture.HandleResult(job.Rejected{Task: fetch.Task, Operator: fetch.Source})
+			}
 		}
 		if r.statuses.GetStatus(r.env.Self).Complaint.IsZero() && r.env.Uptime > r.timing.GetTurn() {
 			t.Fatalf("no complaint after %v, expected one within %v", r.env.Uptime, r.timing.GetTurn())

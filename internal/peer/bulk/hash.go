@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"fmt"
+	"slices"
 	"sync"
 
 	"petrel.example/petrel/internal/crypto/contenthash"
@@ -19,15 +20,26 @@ type chunk struct {
 	hash     [sha256.Size]byte
 }
 
-func (f *File) locateChunk(index int) extent.Extent {
+// LocateChunk returns the bytes of the chunk at index of the content hash.
+func (f *File) LocateChunk(index int) extent.Extent {
 	offset, length := contenthash.LocateChunk(f.Size, index)
 	return extent.Extent{Start: offset, End: offset + int64(length)}
+}
+
+// ListMissingChunks returns the indexes of the chunks of which an owned byte is not held, in ascending order.
+func (f *File) ListMissingChunks() (indexes []int) {
+	for _, e := range f.listMissingExtents(f.Extents) {
+		for index := int(e.Start / contenthash.ChunkSize); index < contenthash.CountChunks(e.End); index++ {
+			indexes = append(indexes, index)
+		}
+	}
+	return slices.Compact(indexes)
 }
 
 // startHashing hashes the chunks that a write has completed, while they are in the processor's cache.
 func (f *File) startHashing(written extent.Extent) {
 	for index := int(written.Start / contenthash.ChunkSize); index < contenthash.CountChunks(written.End); index++ {
-		if f.isHeld(f.locateChunk(index)) {
+		if f.isHeld(f.LocateChunk(index)) {
 			go f.HashChunk(index) // A later call tries again after an error.
 		}
 	}
@@ -36,7 +48,7 @@ func (f *File) startHashing(written extent.Extent) {
 // HashChunk returns the hash of the chunk at index of the content hash. All its bytes must be held.
 // Each chunk is hashed once, when it becomes complete, so later damage does not show.
 func (f *File) HashChunk(index int) (hash [sha256.Size]byte, err error) {
-	c, bytes := &f.chunks[index], f.locateChunk(index)
+	c, bytes := &f.chunks[index], f.LocateChunk(index)
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.isHashed {

@@ -67,15 +67,27 @@ func (s *Store) signalChange() {
 // Open returns the named file. If needed, it adds an empty one on disk, which owns extents of size bytes.
 // It does no I/O.
 func (s *Store) Open(name Name, size int64, extents extent.Set) *File {
-	return s.openFile(name, size, extents, func(isEvicted bool) (storage, error) {
+	return s.openFile(name, size, extents, s.newDiskCreator(name, extents.GetSize()))
+}
+
+// CreatePrivateFile returns an empty file on disk that no peer can request. It does not hash
+// what is written. The caller removes it.
+func (s *Store) CreatePrivateFile(round uint64, size int64, extents extent.Set) *File {
+	file := newFile(size, extents, s.newDiskCreator(Name{round, "private"}, extents.GetSize()))
+	file.DisableEarlyHashing()
+	return file
+}
+
+func (s *Store) newDiskCreator(name Name, size int64) storageCreator {
+	return func(isEvicted bool) (storage, error) {
 		createFile := s.spares.createFile
 		if isEvicted {
 			createFile = s.CreateFile
 		}
 		path := filepath.Join(s.directory, fmt.Sprintf("%d-%s-%.8s", name.Round, name.Key, rand.Text()))
-		file, err := createFile(path, extents.GetSize())
-		return newDiskStorage(file, extents.GetSize()), err
-	})
+		file, err := createFile(path, size)
+		return newDiskStorage(file, size), err
+	}
 }
 
 // OpenInMemory is like Open, but a file that it adds stays in memory.

@@ -9,12 +9,16 @@ import (
 	"petrel.example/petrel/internal/peer/link"
 	"petrel.example/petrel/internal/platform/extent"
 	"petrel.example/petrel/internal/pool"
+	"petrel.example/petrel/protocol"
 )
 
 type fetchRequest struct {
 	File              fileVersion
 	Source            int
 	IsFirstColumnOnly bool
+	// Hash is job.Fetch.Hash. With it, the ranges download only MissingChunks.
+	Hash          protocol.Hash
+	MissingChunks []int
 }
 
 const fetchTask task[fetchRequest, pool.Empty] = "mixer.fetch"
@@ -23,10 +27,16 @@ const fetchTask task[fetchRequest, pool.Empty] = "mixer.fetch"
 func (r *round) fetchFile(spec job.Fetch) work {
 	file := r.openFile(spec.File)
 	return func(ctx context.Context) (done job.Done, err error) {
+		request := fetchRequest{file.fileVersion, spec.Source, spec.IsFirstColumnOnly, spec.Hash, nil}
+		if !spec.Hash.IsZero() {
+			if request.MissingChunks, err = listMissingChunks(ctx, file); err != nil {
+				return done, err
+			}
+		}
 		id, progress := r.newJobID(), newFetchProgress(spec, file.scope.getPartition().CountRanges())
 		r.fetches.Store(id, progress)
 		_, err = pool.RunTasks(ctx, len(progress.fractions), func(ctx context.Context, index int) (pool.Empty, error) {
-			_, err := fetchTask.runOne(ctx, file.scope, index, id, fetchRequest{file.fileVersion, spec.Source, spec.IsFirstColumnOnly})
+			_, err := fetchTask.runOne(ctx, file.scope, index, id, request)
 			if err == nil {
 				progress.setFraction(index, 1)
 			}
@@ -41,9 +51,10 @@ func (r *round) fetchFile(spec job.Fetch) work {
 
 func (t rangeTask) fetchFile(ctx context.Context, request fetchRequest) (pool.Empty, error) {
 	name, fetch := request.File.Name, &runningFetch{file: t.openFile(request.File)}
+	fetch.reportedSize = fetch.file.GetHeldSize()
 	download := bulk.Request{
 		Peer:        request.Source,
-		Name:        GetFileName(t.number, name.GetOriginal()),
+		Name:        GetFileName(t.number, name),
 		Connections: bulk.MultiSourceConnections,
 		Locate: func(source pool.Announcement) []extent.Set {
 			return LocateFile(name, source.GetPartition(t.part.RowCount))
@@ -57,6 +68,9 @@ func (t rangeTask) fetchFile(ctx context.Context, request fetchRequest) (pool.Em
 		download.End = int64(name.RowCount) * group.PointSize
 	}
 	defer t.trackFetch(t.job, fetch)()
+	if !request.Hash.IsZero() {
+		return pool.Empty{}, t.fetchVerifiedChunks(ctx, fetch.file, request, download)
+	}
 	if err := t.Downloader.Download(ctx, fetch.file.File, download); err != nil || !request.IsFirstColumnOnly {
 		return pool.Empty{}, err
 	}
@@ -74,7 +88,9 @@ func (w *Worker) offerFile(_ context.Context, spec job.Offer) (pool.Empty, error
 	for peer := 1; spec.Peers != 0; peer++ {
 		if spec.Peers.Contains(peer) {
 			spec.Peers.Remove(peer)
-			w.Files.Offer(name, peer, link.Round+link.Class(spec.Urgency))
+			class := link.Round + link.Class(spec.Urgency)
+			w.Files.Offer(name, peer, class)
+			w.Files.Offer(getChunkHashesName(name), peer, class)
 		}
 	}
 	return pool.Empty{}, nil

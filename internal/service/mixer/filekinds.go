@@ -97,9 +97,6 @@ func LocateFile(name job.File, ranges partition.Partition) []extent.Set {
 // GetFileName returns the name of a file of round in every operator's stores.
 func GetFileName(round uint64, file job.File) bulk.Name {
 	key := fmt.Sprintf("%s-%d-%d-%s", fileKinds[file.Kind].name, file.Operator, file.Slice, file.Scope)
-	if file.Holder != 0 {
-		key += fmt.Sprintf("-from-%d", file.Holder)
-	}
 	return bulk.Name{Round: round, Key: key}
 }
 

@@ -120,14 +120,3 @@ func writeFiles[Request any](ctx context.Context, r *round, t task[Request, pool
 	}
 	return done, err
 }
-
-type copyRequest struct{ Input, Output fileVersion }
-
-const copyTask task[copyRequest, pool.Empty] = "mixer.copy"
-
-func (r *round) copyFile(spec job.CopyFile) work {
-	input, output := r.openFile(spec.Input), r.openFile(spec.Output)
-	return func(ctx context.Context) (job.Done, error) {
-		return writeFiles(ctx, r, copyTask, copyRequest{input.fileVersion, output.fileVersion}, output)
-	}
-}

@@ -112,8 +112,6 @@ func (m *Mixer) Start(spec job.Job) {
 		m.cancelPrecompute()
 		m.precompute = precomputeRequest{LastRowCount: spec.Output.RowCount}
 		startJob(m, spec, (*round).openInput)
-	case job.CopyFile:
-		startJob(m, spec, (*round).copyFile)
 	case job.Fetch:
 		startJob(m, spec, (*round).fetchFile)
 	case job.Preload:

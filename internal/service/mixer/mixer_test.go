@@ -229,14 +229,3 @@ func TestUngatedListGetsNoShare(t *testing.T) {
 		}
 	}
 }
-
-func TestCopyFromHolderBecomesTheFile(t *testing.T) {
-	f, content := newFixture(t), encryptList()
-	holderCopy := f.newFile(job.ListFile, 1)
-	holderCopy.Holder = 3
-	f.storeFile(holderCopy, content)
-	done := expectResult[job.Done](f, job.CopyFile{Task: f.newTask(), Input: holderCopy, Output: holderCopy.GetOriginal()})
-	if expected := protocol.Hash(contenthash.Sum(content)); done.Hashes[0] != expected {
-		t.Errorf("hash %v, expected %v", done.Hashes[0], expected)
-	}
-}

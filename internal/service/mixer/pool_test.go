@@ -258,8 +258,7 @@ func TestHashOfALostFileIsNotReported(t *testing.T) {
 			<-resume
 		}
 	}
-	input := f.putFile(job.ListFile, 1, encryptList())
-	f.mixer.Start(job.CopyFile{Task: f.newTask(), Input: input, Output: f.newFile(job.ListFile, 1)})
+	f.mixer.Start(job.Fetch{Task: f.newTask(), File: f.putFile(job.ListFile, 1, encryptList()), Source: 1})
 	<-isHashed
 	f.endLayout()
 	f.startLayout(unevenWorkers...)

@@ -18,6 +18,8 @@ import (
 type runningFetch struct {
 	file        *workFile
 	hasProgress atomic.Bool
+	// reportedSize shows the progress of verified chunks, which can come from another range's download.
+	reportedSize int64
 }
 
 type progressReport struct {
@@ -51,8 +53,10 @@ func (w *Worker) reportProgress() {
 		w.fetches.Range(func(id, value any) bool {
 			fetch := value.(*runningFetch)
 			if size := fetch.file.Extents.GetSize(); size > 0 {
-				fraction := float64(fetch.file.GetHeldSize()) / float64(size)
-				report.Fetches = append(report.Fetches, fetchReport{id.(pool.JobID), fraction, fetch.hasProgress.Swap(false)})
+				heldSize := fetch.file.GetHeldSize()
+				hasProgress := fetch.hasProgress.Swap(false) || heldSize > fetch.reportedSize
+				fetch.reportedSize = heldSize
+				report.Fetches = append(report.Fetches, fetchReport{id.(pool.JobID), float64(heldSize) / float64(size), hasProgress})
 			}
 			return true
 		})

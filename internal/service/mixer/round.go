@@ -84,7 +84,7 @@ func (r *round) buildResult(done job.Done, err error) machine.Result {
 	rejected, isRejected := errors.AsType[*rejection](err)
 	if isRejected && rejected.IsSourceFailure {
 		r.Logger.Debug("download failed", "round", r.number, "error", err)
-		return job.Rejected{Task: done.Task}
+		return job.Rejected{Task: done.Task, Operator: rejected.Operator}
 	}
 	// No peer is blamed for what a local disk has changed, or for a lost worker.
 	damagedFiles := r.listDamagedFiles()

@@ -93,7 +93,6 @@ func StartWorker(layout *pool.Layout, config WorkerConfig) *Worker {
 	checkShareTask.handle(w, rangeTask.createCheckShare)
 	closeVerifierTask.handle(w, rangeTask.closeVerifier)
 	combineTask.handle(w, rangeTask.combineSlice)
-	copyTask.handle(w, rangeTask.copyFile)
 	dropTask.handle(w, rangeTask.dropFile)
 	exportTask.handle(w, rangeTask.exportFile)
 	fetchTask.handle(w, rangeTask.fetchFile)
@@ -101,6 +100,7 @@ func StartWorker(layout *pool.Layout, config WorkerConfig) *Worker {
 	finishVerifierTask.handle(w, rangeTask.finishVerifier)
 	hashTask.handle(w, rangeTask.hashFile)
 	inputTask.handle(w, rangeTask.writeInput)
+	missingChunksTask.handle(w, rangeTask.listMissingChunks)
 	preallocateTask.handle(w, rangeTask.preallocateFile)
 	preloadTask.handle(w, rangeTask.preloadFile)
 	prepareShareTask.handle(w, rangeTask.prepareShare)
@@ -114,6 +114,7 @@ func StartWorker(layout *pool.Layout, config WorkerConfig) *Worker {
 	submissionsTask.handle(w, rangeTask.writeSubmissions)
 	syncTask.handle(w, rangeTask.syncFile)
 	verifyStageTask.handle(w, rangeTask.verifyStage)
+	writeTask.handle(w, rangeTask.writeBytes)
 	w.goroutines.Go(w.reportProgress)
 	return w
 }

@@ -34,6 +34,8 @@ type workFile struct {
 	// isDetached is set once the store has no name for the file, and so does not remove it.
 	isDetached atomic.Bool
 	removeOnce sync.Once
+	// servedHashes has the chunk hashes of a complete file in range 0. Worker.mutex guards it.
+	servedHashes *bulk.File
 
 	preparedShares map[roundrecord.Slice]*preparedShare // Of the last list. Worker.mutex guards the map.
 	inputSum       atomic.Pointer[shuffle.InputSum]     // Of the input list.
@@ -82,8 +84,13 @@ func (t rangeTask) openFile(version fileVersion) *workFile {
 
 // detachFile stops serving file, unless it is nil. The caller holds Worker.mutex.
 func (r *workerRound) detachFile(file *workFile) {
-	if file != nil && !file.isDetached.Swap(true) {
-		r.Files.Detach(GetFileName(r.number, file.Name))
+	if file == nil || file.isDetached.Swap(true) {
+		return
+	}
+	name := GetFileName(r.number, file.Name)
+	r.Files.Detach(name)
+	if file.servedHashes != nil && r.Files.Detach(getChunkHashesName(name)) {
+		file.servedHashes.Remove() // That does no I/O.
 	}
 }
 
@@ -153,6 +160,9 @@ func (t rangeTask) hashFile(ctx context.Context, version fileVersion) (protocol.
 	}
 	content := partition.Content{Size: file.Size, Extents: file.rangeExtents, Reader: file.NewReader(ctx), HashChunk: file.HashChunk}
 	chunkHashes, err := t.part.HashChunks(ctx, "hash", content)
+	if err == nil {
+		err = t.serveChunkHashes(file, chunkHashes)
+	}
 	return contenthash.CombineChunks(file.Size, chunkHashes), err
 }
 
@@ -164,14 +174,4 @@ func (t rangeTask) syncFile(ctx context.Context, version fileVersion) (_ pool.Em
 		err = file.Sync()
 	}
 	return pool.Empty{}, err
-}
-
-func (t rangeTask) copyFile(ctx context.Context, request copyRequest) (pool.Empty, error) {
-	input, output := t.openFile(request.Input), t.openFile(request.Output)
-	for _, e := range input.Extents {
-		if _, err := io.Copy(output.File, io.NewSectionReader(input.NewReader(ctx), e.Start, e.GetSize())); err != nil {
-			return pool.Empty{}, err
-		}
-	}
-	return pool.Empty{}, nil
 }

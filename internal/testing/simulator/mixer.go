@@ -246,10 +246,6 @@ func (p *process) runCascadeJob(spec machine.Job) {
 			}
 			return done
 		})
-	case job.CopyFile:
-		p.runTask(spec, func() machine.Result {
-			return newDone(spec.Task, p.writeFile(spec.Output, p.openFile(spec.Input).hash))
-		})
 	case job.Fetch:
 		if p.tasks[spec.Task] = new(task); p.hasResourceModel {
 			p.streamFile(spec)
@@ -309,7 +305,7 @@ func (p *process) expectFile(name job.File, hash protocol.Hash) {
 func (p *process) checkTranscriptFiles(spec job.SetMix) {
 	for index, entry := range spec.Mix.ListFiles() {
 		file, isSlice := spec.Files[index], index >= len(spec.Files)-len(spec.Mix.Slices)
-		if p.expectFile(file, entry.Hash); file.Holder != 0 || file.Kind == job.HintFile || (file.Kind == job.PlaintextFile) != isSlice {
+		if p.expectFile(file, entry.Hash); file.Kind == job.HintFile || (file.Kind == job.PlaintextFile) != isSlice {
 			p.failf("operator %d uses %+v as %s", p.index, file, entry.Name)
 		}
 	}
@@ -338,7 +334,7 @@ func (p *process) downloadFile(spec job.Fetch) {
 		p.continueTask(spec.Task, downloadRetryInterval, func() { p.downloadFile(spec) })
 		return
 	}
-	served := source.chooseServedFile(spec.File.GetOriginal())
+	served := source.chooseServedFile(spec.File)
 	source.waitForFiles([]job.File{served}, func() {
 		isAnswered = true
 		hash := source.files[served].hash
@@ -349,7 +345,9 @@ func (p *process) downloadFile(spec job.Fetch) {
 		p.partialDownloads[spec.File] = partialDownload{heldFraction, p.now, duration}
 		p.continueTask(spec.Task, p.links[spec.Source][p.index].delay+time.Duration((1-heldFraction)*float64(duration)), func() {
 			delete(p.partialDownloads, spec.File)
-			if peer.process == source && p.canDownloadFrom(peer) {
+			if isConnected := peer.process == source && p.canDownloadFrom(peer); isConnected && !spec.Hash.IsZero() && hash != spec.Hash {
+				p.endTask(spec.Task, job.Rejected{Task: spec.Task, Operator: spec.Source})
+			} else if isConnected {
 				p.endTask(spec.Task, newDone(spec.Task, p.writeFile(spec.File, hash)))
 			} else {
 				p.downloadFile(spec)

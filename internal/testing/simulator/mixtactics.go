@@ -82,7 +82,7 @@ func (p *process) chooseServedFile(requested job.File) job.File {
 		}
 	}
 	slices.SortFunc(candidates, func(a, b job.File) int {
-		return cmp.Or(bytes.Compare(a.Scope[:], b.Scope[:]), cmp.Compare(a.Kind, b.Kind), a.Operator-b.Operator, a.Slice-b.Slice, a.Holder-b.Holder)
+		return cmp.Or(bytes.Compare(a.Scope[:], b.Scope[:]), cmp.Compare(a.Kind, b.Kind), a.Operator-b.Operator, a.Slice-b.Slice)
 	})
 	return drawItem(p.world, candidates...)
 }

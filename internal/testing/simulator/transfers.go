@@ -221,20 +221,27 @@ func (p *process) exchangePadding(spec job.Probe, onEnd func(job.ProbeEnded)) {
 // streamFile downloads the rest of a file while its source is still writing or receiving it.
 func (p *process) streamFile(spec job.Fetch) {
 	source := p.getNode(spec.Source).process
-	local, remote := p.openFile(spec.File), source.openFile(source.chooseServedFile(spec.File.GetOriginal()))
+	local, remote := p.openFile(spec.File), source.openFile(source.chooseServedFile(spec.File))
 	offset, dropCount, isAltered := min(local.available, maxIncompleteFraction), remote.dropCount, source.drawCheat(serveOtherBytes)
 	isAltered = isAltered || p.getUploadFault != nil && p.getUploadFault(source.index, p.index, spec.File).altersBytes
 	size := getFileSize(spec.File)
-	t := transfer{source: source, size: int64((1 - offset) * float64(size)), priority: backgroundPriority, offeredFile: spec.File.GetOriginal()}
+	t := transfer{source: source, size: int64((1 - offset) * float64(size)), priority: backgroundPriority, offeredFile: spec.File}
 	t.isCancelled = func() bool { return p.tasks[spec.Task] == nil || remote.dropCount != dropCount }
 	t.getAvailable = func() float64 {
-		if remote.available <= offset || source.deniesDownloadsTo(p.node) {
+		lacksChunkHashes := !spec.Hash.IsZero() && remote.hash.IsZero()
+		if remote.available <= offset || lacksChunkHashes || source.deniesDownloadsTo(p.node) {
 			return 0
 		}
 		return (remote.available - offset) / (1 - offset)
 	}
 	var nextProgressAt time.Duration
+	hasWrongChunk := func() bool { return !spec.Hash.IsZero() && (isAltered || remote.hash != spec.Hash) }
+	rejectChunk := func() { p.endTask(spec.Task, job.Rejected{Task: spec.Task, Operator: spec.Source}) }
 	t.onArrival = func(fraction float64) {
+		if hasWrongChunk() {
+			p.continueTask(spec.Task, 0, rejectChunk)
+			return
+		}
 		local.available = min(offset+fraction*(1-offset), maxIncompleteFraction)
 		if p.now >= nextProgressAt {
 			nextProgressAt = p.now + job.ProgressInterval
@@ -254,6 +261,10 @@ func (p *process) streamFile(spec job.Fetch) {
 	}
 	logFetch("starts")
 	t.onDone = func() {
+		if hasWrongChunk() {
+			rejectChunk()
+			return
+		}
 		logFetch("ends")
 		hash := remote.hash
 		if local.isAltered || slices.ContainsFunc(local.versions, func(version *protocol.Hash) bool { return *version != hash }) {

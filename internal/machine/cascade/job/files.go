@@ -31,18 +31,10 @@ type File struct {
 	Slice    int // The index of the slice.
 	// A file of a slice covers RowCount rows from FirstRow on, of a list of ListRowCount rows. Both are 0 for other files.
 	FirstRow, ListRowCount int
-	// Holder, if not 0, makes this a private copy of the file, with only the bytes of that peer.
-	Holder int
 }
 
 // SelectSlice returns the name of the file for the slice with index and rows, given f for the whole list.
 func (f File) SelectSlice(index int, rows roundrecord.Slice) File {
 	f.Slice, f.FirstRow, f.RowCount, f.ListRowCount = index, rows.Start, rows.CountRows(), f.RowCount
-	return f
-}
-
-// GetOriginal returns the name under which peers serve f.
-func (f File) GetOriginal() File {
-	f.Holder = 0
 	return f
 }

@@ -31,19 +31,16 @@ type OpenInput struct {
 	Output File
 }
 
-// Fetch downloads what is missing of File. Rejected means that Source failed.
+// Fetch downloads what is missing of File. Rejected means that Source failed, and names it if it has sent wrong bytes.
 type Fetch struct {
 	Task
 	File   File
 	Source int
+	// Hash, unless it is zero, is the signed hash. Source must then hold the whole file, and each chunk
+	// is verified before it is stored. The bytes that File already has are checked only with its own hash.
+	Hash protocol.Hash
 	// IsFirstColumnOnly stops the download after column A. The job then runs until it is cancelled.
 	IsFirstColumnOnly bool
-}
-
-// CopyFile writes the content of Input to Output.
-type CopyFile struct {
-	Task
-	Input, Output File
 }
 
 // Preload decodes a list or a column in the background, ahead of its use.

@@ -41,18 +41,6 @@ type Download struct {
 	EarlierCopyCount  int // See sources.Request.
 }
 
-func classifySupply(s workspace.Supply, signedHash protocol.Hash) sources.Supply {
-	switch {
-	case s.Sources.Len() != 1:
-		return sources.SeveralSources
-	case s.Hash != signedHash:
-		return sources.BeforeSignature
-	case s.IsRelayed:
-		return sources.FromRelay
-	}
-	return sources.AfterSignature
-}
-
 // Downloader turns the files that a pass requests into Fetch jobs, from the sources that selector chooses.
 type Downloader struct {
 	Round
@@ -121,8 +109,7 @@ func (l *Downloader) PlanFetches() (hasDroppedFile bool) {
 	for _, d := range l.requests {
 		state := l.Work.OpenFile(d.File)
 		hasHashMismatch := !state.Hash.IsZero() && !d.Hash.IsZero() && state.Hash != d.Hash
-		isProducedHere := state.Writer != nil && state.Writer.Key.Kind != workspace.FetchTask &&
-			state.Writer.Key.Kind != workspace.CopyTask
+		isProducedHere := state.Writer != nil && state.Writer.Key.Kind != workspace.FetchTask
 		if !hasHashMismatch && (!state.Hash.IsZero() || isProducedHere) {
 			continue
 		}
@@ -131,18 +118,16 @@ func (l *Downloader) PlanFetches() (hasDroppedFile bool) {
 			IsBroadcast: !d.IsPrivate, IsList: d.File.Kind == job.ListFile, IsOptional: d.IsOptional,
 			EarlierCopyCount: d.EarlierCopyCount}
 		if hasHashMismatch {
-			l.selector.ObserveMismatch(d.File, request, classifySupply(state.Supply, d.Hash))
+			l.selector.ObserveMismatch(d.File, request, state.UnverifiedSources)
 			l.Work.DropFile(d.File)
 			hasDroppedFile = true
-		} else if d.Hash.IsZero() && state.Supply.HasBytes &&
+		} else if d.Hash.IsZero() && state.HasBytes &&
 			l.Work.FindTask(workspace.TaskKey{Kind: workspace.FetchTask, File: d.File}).IsRejected() {
 			// The source has probably replaced the file, and a resumed download would mix two versions.
 			l.Work.DropFile(d.File)
 			hasDroppedFile = true
 		}
-		if hasSignedCopy := l.planCopies(d, request); !hasSignedCopy {
-			hasDroppedFile = l.planFetch(state, request, d.IsFirstColumnOnly) || hasDroppedFile
-		}
+		hasDroppedFile = l.planFetch(state, request, d.IsFirstColumnOnly) || hasDroppedFile
 	}
 	l.requests = l.requests[:0]
 	l.selector.Prune()
@@ -156,31 +141,38 @@ func (l *Downloader) planFetch(state *workspace.FileState, request sources.Reque
 	if running == nil && l.Work.AreJobsDelayed() {
 		return false // No source is timed for a local failure.
 	}
-	if running.IsRejected() {
+	if running.IsRejected() && running.RejectedOperator != 0 && running.SignedHash == request.Hash {
+		l.selector.ObserveWrongChunk(state.File, request)
+	} else if running.IsRejected() {
 		l.selector.ObserveError(state.File, request)
 	}
 	source := l.selector.ChooseSource(state.File, request)
 	if running != nil && (running.IsRejected() || running.Source != source ||
-		running.IsFirstColumnOnly && !isFirstColumnOnly) {
+		running.IsFirstColumnOnly && !isFirstColumnOnly ||
+		!running.SignedHash.IsZero() && !request.Hash.IsZero() && running.SignedHash != request.Hash) {
 		l.Work.RemoveTask(running)
 	}
 	if source == 0 {
 		return false
 	}
-	previousSources := state.Supply.Sources &^ machine.NewOperatorSet(source)
-	hasDroppedFile = previousSources != 0 && !l.selector.MayMixSources(state.File, request, previousSources)
+	// Wrong bytes of an earlier source would show only at the end, and so waste the turn of this one.
+	hasDroppedFile = l.Timing.IsLate && !request.Hash.IsZero() && !request.IsOptional &&
+		state.UnverifiedSources&^machine.NewOperatorSet(source) != 0
 	if hasDroppedFile {
 		l.Work.DropFile(state.File)
 		l.selector.ObserveRestart(state.File)
 	}
 	l.Work.PlanTask(key, func(t *workspace.Task) job.Job {
-		if state.Supply.Sources == 0 {
-			state.Supply.Hash, state.Supply.IsRelayed = request.Hash, source != request.Origin &&
-				!slices.Contains(request.Holders, source)
+		// A relay that is still receiving the file has no chunk hashes.
+		if !isFirstColumnOnly && (source == request.Origin || slices.Contains(request.Holders, source)) {
+			t.SignedHash = request.Hash
 		}
-		state.Supply.Sources.Add(source)
+		if t.SignedHash.IsZero() {
+			state.UnverifiedSources.Add(source)
+		}
 		t.Outputs, t.Source, t.IsFirstColumnOnly = []job.File{state.File}, source, isFirstColumnOnly
-		return job.Fetch{Task: t.Task, File: state.File, Source: source, IsFirstColumnOnly: isFirstColumnOnly}
+		return job.Fetch{Task: t.Task, File: state.File, Source: source, Hash: t.SignedHash,
+			IsFirstColumnOnly: isFirstColumnOnly}
 	})
 	return hasDroppedFile
 }
@@ -188,7 +180,7 @@ func (l *Downloader) planFetch(state *workspace.FileState, request sources.Reque
 // ObserveProgress takes the progress of a fetch.
 func (l *Downloader) ObserveProgress(progress job.Progress) {
 	if t := l.Work.FindTaskByID(progress.Task); t != nil {
-		l.Work.OpenFile(t.Key.File).Supply.HasBytes = true
+		l.Work.OpenFile(t.Key.File).HasBytes = true
 		l.selector.ObserveProgress(t.Key.File, float64(progress.HeldSize)/float64(progress.Size))
 	}
 }

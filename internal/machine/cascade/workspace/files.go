@@ -18,9 +18,10 @@ type FileState struct {
 	nameID protocol.Hash
 	Hash   protocol.Hash // Zero until the file is complete.
 	Writer *Task         // The running job that produces or downloads it.
-	Supply Supply        // Of the bytes that have been downloaded.
-	// RetryAt is the Env.Uptime before which a private copy that had wrong content is not downloaded again.
-	RetryAt time.Duration
+	// HasBytes is set once a download has made progress.
+	HasBytes bool
+	// UnverifiedSources were asked for the file without its hash.
+	UnverifiedSources machine.OperatorSet
 }
 
 // getNameID returns the value that stands for f in a HeldFile.
@@ -69,7 +70,7 @@ func (w *Workspace) DropFile(file job.File) {
 	if state == nil {
 		return
 	}
-	state.Hash, state.Supply = protocol.Hash{}, Supply{}
+	state.Hash, state.HasBytes, state.UnverifiedSources = protocol.Hash{}, false, 0
 	for _, t := range w.tasks {
 		if slices.Contains(t.Inputs, file) || slices.Contains(t.Outputs, file) {
 			w.RemoveTask(t)
@@ -105,7 +106,7 @@ func (w *Workspace) OfferFile(file job.File, urgency job.Urgency, peers ...int) 
 // ListServedFiles returns the complete files that peers can request.
 func (w *Workspace) ListServedFiles() (held []HeldFile) {
 	for _, state := range w.files {
-		if !state.Hash.IsZero() && state.Holder == 0 {
+		if !state.Hash.IsZero() {
 			held = append(held, HeldFile{NameID: state.nameID, Hash: state.Hash})
 		}
 	}
@@ -142,13 +143,4 @@ type HeldFile struct {
 // NewHeldFile returns the announcement of file with the content hash.
 func NewHeldFile(file job.File, hash protocol.Hash) HeldFile {
 	return HeldFile{NameID: getNameID(file), Hash: hash}
-}
-
-// Supply says where the bytes of a file came from.
-type Supply struct {
-	Sources  machine.OperatorSet
-	Hash     protocol.Hash // The signed hash at the time of the first request.
-	HasBytes bool
-	// IsRelayed is set if the first request went to a peer that was neither the origin nor a holder.
-	IsRelayed bool
 }

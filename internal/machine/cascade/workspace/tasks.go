@@ -23,7 +23,6 @@ type TaskKind uint8
 const (
 	OpenTask TaskKind = iota
 	FetchTask
-	CopyTask
 	PreloadTask
 	ShuffleTask
 	ProveTask
@@ -66,8 +65,9 @@ type Task struct {
 	isPlanned       bool
 	// RejectedOperator is Rejected.Operator.
 	RejectedOperator  int
-	Source            int  // Of a FetchTask.
-	IsFirstColumnOnly bool // Of a FetchTask.
+	Source            int           // Of a FetchTask.
+	IsFirstColumnOnly bool          // Of a FetchTask.
+	SignedHash        protocol.Hash // The job.Fetch.Hash of a FetchTask.
 	// AddedProvers are the operators whose proofs a VerifyTask has been given.
 	AddedProvers machine.OperatorSet
 }

@@ -18,7 +18,7 @@ type Timing struct {
 	ListCopy, ListBroadcast time.Duration
 	// Stall is the total delay after which a source has failed.
 	Stall time.Duration
-	// IsLate applies the rules of isStrict before any source has served wrong content.
+	// IsLate leaves no source a second turn with a file.
 	IsLate bool
 }
 
@@ -36,8 +36,13 @@ func (s *Selector[File]) GetState(file File, hash protocol.Hash, origin int) Sta
 		return Pending
 	case d.isWrong:
 		return Wrong
-	case d.source == origin && s.isSourceBehind(d), (d.hasOriginFailed || s.unreachable.Contains(origin)) &&
-		s.isBehind(d, d.due, d.IsBroadcast):
+	}
+	scheduledSource := d.source
+	if s.timing.IsLate { // Its malicious holders could otherwise win the origin more time.
+		scheduledSource = origin
+	}
+	if d.source == origin && s.isSourceBehind(d) ||
+		(d.hasOriginFailed || s.unreachable.Contains(origin)) && s.isBehind(d, d.due, d.IsBroadcast, scheduledSource) {
 		return Overdue
 	}
 	return Pending
@@ -45,7 +50,7 @@ func (s *Selector[File]) GetState(file File, hash protocol.Hash, origin int) Sta
 
 func (s *Selector[File]) isSourceBehind(d *download) bool {
 	isQueued := d.usesRelay() || d.IsBroadcast && d.source == d.Origin
-	return d.source != 0 && d.isDue() && (d.source == d.brokenSource || s.isBehind(d, d.assigned, isQueued))
+	return d.source != 0 && d.isDue() && (d.source == d.brokenSource || s.isBehind(d, d.assigned, isQueued, d.source))
 }
 
 // getQueueTime returns the time for the earlier copies of d. The last copy is due after Timing.ListBroadcast.
@@ -53,11 +58,21 @@ func (s *Selector[File]) getQueueTime(d *download) time.Duration {
 	return min(time.Duration(d.EarlierCopyCount)*s.timing.ListCopy, s.timing.ListBroadcast-s.timing.Transfer)
 }
 
-// isBehind compares the progress of d with the schedule that begins at from.
-func (s *Selector[File]) isBehind(d *download, from start, isQueued bool) bool {
+// getBroadcastTime returns the time in which one source can send the file of d to all operators.
+func (s *Selector[File]) getBroadcastTime(d *download) time.Duration {
+	if d.IsList {
+		return max(s.timing.ListBroadcast, s.timing.Queue+s.timing.Transfer)
+	}
+	return s.timing.Queue + s.timing.Transfer
+}
+
+// isBehind compares the progress of d with the schedule of source that begins at from.
+func (s *Selector[File]) isBehind(d *download, from start, isQueued bool, source int) bool {
 	missing := 1 - from.fraction
 	allowed := max(d.fraction-from.fraction, missing/2) * float64(s.timing.Transfer)
-	switch isListFromOrigin := d.IsList && d.source == d.Origin; {
+	switch isListFromOrigin := d.IsList && source == d.Origin; {
+	case !isQueued && d.IsBroadcast && source != d.Origin: // A holder may be the only one for all operators.
+		allowed = max(allowed, (d.fraction-from.fraction)*float64(s.getBroadcastTime(d)))
 	case !isQueued:
 	case isListFromOrigin && d.EarlierCopyCount > 0:
 		allowed += float64(s.getQueueTime(d))

@@ -56,9 +56,9 @@ type download struct {
 	// hasOriginFailed is set once the origin has been replaced for its delay with this file, or has served any wrong file.
 	hasOriginFailed bool
 	stalledSources  machine.OperatorSet // Only for an optional file.
-	parallelSources machine.OperatorSet
-	due             start   // Of the schedule of the whole file.
-	fraction        float64 // Of the file that is held.
+	avoidsRelay     bool                // A relay may have passed on wrong bytes of this file.
+	due             start               // Of the schedule of the whole file.
+	fraction        float64             // Of the file that is held.
 
 	source       int
 	assigned     start // Of the source's schedule.
@@ -95,10 +95,6 @@ type Selector[File comparable] struct {
 	delayedRelay int
 	// onceUnreachable lets each operator explain the delay of other relays only once.
 	onceUnreachable machine.OperatorSet
-	// hasMixedWrongBytes is set once a file from several sources has had the wrong hash.
-	hasMixedWrongBytes bool
-	// hasSeenWrongContent is set once a single source has served other bytes than the signed ones.
-	hasSeenWrongContent bool
 }
 
 // New returns a selector that has no downloads.
@@ -148,15 +144,15 @@ func (s *Selector[File]) ChooseSource(file File, request Request) int {
 		return 0
 	}
 	candidates := slices.Concat([]int{d.Relay, d.Origin}, s.listIdleHolders(d))
-	if s.relayDelay >= s.timing.Stall || s.isStrict() {
+	if s.relayDelay >= s.timing.Stall || d.avoidsRelay {
 		candidates = candidates[1:]
 	}
-	if s.usesParallelSources(request) {
+	if s.isReservedForOrigin(d) {
 		candidates = []int{d.Origin}
 	} else if d.isFromHolder && d.isDue() { // Holders could otherwise take turns, and never fall behind.
 		candidates = append(candidates, d.source)
 	}
-	if s.unreachable.Contains(d.source) && d.isDue() && (s.isStrict() || d.isFromHolder && d.source != d.Origin) {
+	if s.unreachable.Contains(d.source) && d.isDue() && (s.timing.IsLate || d.isFromHolder && d.source != d.Origin) {
 		s.delays[d.source] = max(s.delays[d.source], s.timing.Stall) // They could also take turns at seeming unreachable.
 	}
 	candidates = slices.DeleteFunc(candidates, func(peer int) bool { return peer == 0 || s.unreachable.Contains(peer) })
@@ -170,12 +166,12 @@ func (s *Selector[File]) ChooseSource(file File, request Request) int {
 	best := slices.MinFunc(candidates, func(a, b int) int { return cmp.Compare(s.getRank(a), s.getRank(b)) })
 	// Other sources alone can make a file late, so its origin is blamed only after a turn of its own.
 	isOriginsTurn := !d.hasOriginFailed && d.source != d.Origin && slices.Contains(candidates, d.Origin) && d.isDue() &&
-		s.isBehind(d, d.due, d.IsBroadcast)
+		s.isBehind(d, d.due, d.IsBroadcast, d.source)
 	if isOriginsTurn && d.IsBroadcast && (d.source == 0 || !d.usesRelay() && s.isSourceBehind(d)) {
 		d.assignSource(d.Origin, s.now)
 	}
-	// A shuffler's budget has no second turn for a failed source, even if that is on schedule.
-	hasBetterSource := s.isStrict() && d.isDue() && s.getRank(d.source) > 0 && s.getRank(best) == 0
+	// A late round has no second turn for a failed source, even if that is on schedule.
+	hasBetterSource := s.timing.IsLate && d.isDue() && s.getRank(d.source) > 0 && s.getRank(best) == 0
 	// If all sources are slow, the factor 2 lengthens their turns until one suffices.
 	if !slices.Contains(candidates, d.source) || hasBetterSource ||
 		s.isSourceBehind(d) && s.delays[d.source] >= 2*s.getRank(best)+s.timing.Stall && !s.isOriginBusy(d) {
@@ -183,6 +179,15 @@ func (s *Selector[File]) ChooseSource(file File, request Request) int {
 		d.assignSource(best, s.now)
 	}
 	return d.source
+}
+
+// isReservedForOrigin reports whether the origin of a broadcast file has its turn before all other sources, even if
+// it has failed with earlier files. A late round has no time to wait for the holders first, and then for the origin.
+func (s *Selector[File]) isReservedForOrigin(d *download) bool {
+	if !s.timing.IsLate || !d.IsBroadcast || !d.isDue() || d.hasOriginFailed || s.unreachable.Contains(d.Origin) {
+		return false
+	}
+	return d.source != d.Origin || !s.isSourceBehind(d)
 }
 
 // listIdleHolders omits listOrigins for a broadcast file. It would share their rate with their
@@ -197,7 +202,7 @@ func (s *Selector[File]) listIdleHolders(d *download) []int {
 // skipStalledSources removes the candidates that have fallen behind with the optional file of d,
 // unless all have. That adds nothing to their delays.
 func (s *Selector[File]) skipStalledSources(d *download, candidates []int) []int {
-	if d.source != 0 && s.isBehind(d, start{d.assigned.time + s.timing.Stall, d.assigned.fraction}, d.IsBroadcast) {
+	if d.source != 0 && s.isBehind(d, start{d.assigned.time + s.timing.Stall, d.assigned.fraction}, d.IsBroadcast, d.source) {
 		d.stalledSources.Add(d.source)
 	}
 	if remaining := slices.DeleteFunc(slices.Clone(candidates), d.stalledSources.Contains); len(remaining) > 0 {
@@ -255,42 +260,35 @@ func (s *Selector[File]) ObserveError(file File, request Request) {
 	d.brokenSource, d.retryAt = d.source, s.now+retryDelay
 }
 
-// Supply says who sent the bytes of a file.
-type Supply uint8
-
-// The kinds of Supply.
-const (
-	SeveralSources  Supply = iota
-	BeforeSignature        // One source, which was asked before the hash was signed.
-	AfterSignature         // One source, which was asked for the signed content.
-	FromRelay              // Like AfterSignature, but the source may have passed on bytes that it had not checked.
-)
-
-// ObserveMismatch records that the complete file had another hash than request.Hash, and was deleted.
-func (s *Selector[File]) ObserveMismatch(file File, request Request, supply Supply) {
+// ObserveWrongChunk records that the source of file has sent a chunk that request.Hash does not have.
+func (s *Selector[File]) ObserveWrongChunk(file File, request Request) {
 	d := s.updateDownload(file, request)
-	d.isFromHolder = d.isFromHolder && supply != FromRelay
-	if supply != SeveralSources {
-		s.addDelay(d, s.now-d.assigned.time)
-	} else {
-		s.hasMixedWrongBytes = true
-	}
-	if supply == AfterSignature || supply == FromRelay {
-		s.hasSeenWrongContent = true
-		s.addDelay(d, wrongContentDelay)
-		d.isWrong, d.retryAt = d.isWrong || d.source == d.Origin, s.now+retryDelay
+	s.delays[d.source] += wrongContentDelay
+	d.isWrong, d.retryAt = d.isWrong || d.source == d.Origin, s.now+retryDelay
+	d.assignSource(0, s.now)
+}
+
+// ObserveMismatch records that the complete file had another hash than request.Hash, and was deleted. That proves
+// nothing against unverifiedSources: the origin may have shuffled again, and a relay passes on what it receives.
+// They answer only for the time since the signature.
+func (s *Selector[File]) ObserveMismatch(file File, request Request, unverifiedSources machine.OperatorSet) {
+	d := s.updateDownload(file, request)
+	switch delay := s.now - d.due.time; unverifiedSources {
+	case 0: // The bytes were verified against another hash of the same origin.
+		d.retryAt = s.now + retryDelay
+	case machine.NewOperatorSet(d.Origin):
+		s.delays[d.Origin] += delay
+	default:
+		s.relayDelay, d.avoidsRelay = s.relayDelay+delay, true
 	}
 	d.fraction = 0
 	d.assignSource(0, s.now)
 }
 
-func (s *Selector[File]) addDelay(d *download, delay time.Duration) {
-	if d.isChargedToSource() {
-		s.delays[d.source] += delay
-	}
-	if d.usesRelay() {
-		s.relayDelay, s.delayedRelay = s.relayDelay+delay, d.source
-	}
+// ObserveRestart records that the held part of file was deleted for its new source.
+func (s *Selector[File]) ObserveRestart(file File) {
+	d := s.downloads[file]
+	d.fraction, d.assigned = 0, start{time: s.now}
 }
 
 // GetFailedPeers returns the peers that are unreachable, or whose delay has reached Timing.Stall.

@@ -13,8 +13,6 @@ const timeStep = 10 * time.Millisecond
 
 var testTiming = Timing{Transfer: time.Second, Queue: 2 * time.Second, ListBroadcast: 5 * time.Second, Stall: 400 * time.Millisecond}
 
-var shortTiming = Timing{Transfer: MinCostlyTransfer / 2, Stall: testTiming.Stall}
-
 type fixture struct {
 	*Selector[string]
 	unreachable machine.OperatorSet
@@ -88,13 +86,22 @@ func TestStalledRelayIsNotBlamed(t *testing.T) {
 	expectSources(t, f.fetchFor(timeStep, "third", request, 0), 4)
 }
 
-func TestOnlySignedContentFromTheOriginIsWrong(t *testing.T) {
-	for supply, expected := range map[Supply]State{SeveralSources: Pending, BeforeSignature: Pending, AfterSignature: Wrong} {
+func TestOnlyAWrongChunkFromTheOriginIsWrong(t *testing.T) {
+	for name, test := range map[string]struct {
+		observe  func(*fixture)
+		expected State
+	}{
+		"unverified bytes of several sources": {
+			func(f *fixture) { f.ObserveMismatch("list", signedRequest, machine.NewOperatorSet(2, 3)) }, Pending},
+		"unverified bytes of the origin": {
+			func(f *fixture) { f.ObserveMismatch("list", signedRequest, machine.NewOperatorSet(2)) }, Pending},
+		"wrong chunk": {func(f *fixture) { f.ObserveWrongChunk("list", signedRequest) }, Wrong},
+	} {
 		f := newFixture()
 		f.fetchFor(timeStep, "list", signedRequest, 0)
-		f.ObserveMismatch("list", signedRequest, supply)
-		if state := f.GetState("list", signedRequest.Hash, 2); state != expected {
-			t.Errorf("supply %d: state %d, expected %d", supply, state, expected)
+		test.observe(f)
+		if state := f.GetState("list", signedRequest.Hash, 2); state != test.expected {
+			t.Errorf("%s: state %d, expected %d", name, state, test.expected)
 		}
 	}
 }
@@ -156,7 +163,7 @@ func TestBusyOriginOfAListIsKept(t *testing.T) {
 func TestOriginOfWrongBytesGetsNoTurnBeforeASlowHolder(t *testing.T) {
 	f, request := newFixture(), Request{Hash: protocol.Hash{1}, Origin: 2, Holders: []int{3}, IsBroadcast: true}
 	f.fetchFor(timeStep, "list", request, 0)
-	f.ObserveMismatch("list", request, AfterSignature)
+	f.ObserveWrongChunk("list", request)
 	expectSources(t, f.fetchFor(10*time.Second, "list", request, 0.01), 0, 3)
 }
 
@@ -189,19 +196,20 @@ func TestHolderCannotWithdrawItsClaim(t *testing.T) {
 	}
 }
 
-func TestShufflerKeepsBytesOfUnreachableSourceUntilFirstMismatch(t *testing.T) {
-	f := newFixture()
-	f.Advance(0, shortTiming, 0)
-	if f.unreachable.Add(2); f.MayMixSources("list", signedRequest, f.unreachable) {
-		t.Error("the bytes of a reachable source are kept")
-	}
-	f.Advance(timeStep, shortTiming, f.unreachable)
-	for _, expected := range []bool{true, false} {
-		if actual := f.MayMixSources("list", signedRequest, f.unreachable); actual != expected {
-			t.Errorf("MayMixSources is %t, expected %t", actual, expected)
-		}
-		f.ObserveMismatch("list", signedRequest, SeveralSources)
-	}
+func TestOnlyHolderHasTimeToSendEveryCopy(t *testing.T) {
+	f, request := newFixture(), signedRequest
+	request.IsBroadcast, request.IsList = true, true
+	f.unreachable.Add(2)
+	f.Advance(0, testTiming, f.unreachable)
+	expectSources(t, f.fetchFor(testTiming.ListBroadcast*9/10, "list", request, 1.05/testTiming.ListBroadcast.Seconds()), 3)
+}
+
+func TestLyingHolderWastesHalfATransferAndOneStall(t *testing.T) {
+	f, request := newFixture(), signedRequest
+	request.IsBroadcast, request.IsList = true, true
+	f.unreachable.Add(2)
+	f.Advance(0, testTiming, f.unreachable)
+	expectSources(t, f.fetchFor(testTiming.Transfer/2+testTiming.Stall+3*timeStep, "list", request, 0), 3, 4)
 }
 
 func TestHolderThatWasUnreachableDuringItsTurnStaysFailed(t *testing.T) {
@@ -215,10 +223,9 @@ func TestHolderThatWasUnreachableDuringItsTurnStaysFailed(t *testing.T) {
 	}
 }
 
-func TestWrongContentEndsRelayingOfShortFiles(t *testing.T) {
-	f, request := newFixture(), Request{Hash: protocol.Hash{1}, Origin: 2, Relay: 5, Holders: []int{3, 4}, IsBroadcast: true}
-	f.Advance(0, shortTiming, 0)
-	f.ChooseSource("first", signedRequest)
-	f.ObserveMismatch("first", signedRequest, AfterSignature)
-	expectSources(t, append(f.ListParallelSources("second", request), f.ChooseSource("second", request)), 3, 4, 2)
+func TestFileWithWrongRelayedBytesIsNotRelayedAgain(t *testing.T) {
+	f, request := newFixture(), Request{Hash: protocol.Hash{1}, Origin: 2, Relay: 5, IsBroadcast: true}
+	expectSources(t, f.fetchFor(timeStep, "list", request, 0), 5)
+	f.ObserveMismatch("list", request, machine.NewOperatorSet(5))
+	expectSources(t, f.fetchFor(timeStep, "list", request, 0), 2)
 }
