@@ -42,8 +42,10 @@ func (h *tickHandler) reportFaults(r *replica.Replica) {
 	r.SetLacksBodies(!h.node.bodies.HasAllBodies())
 	if capacity := h.node.pool.GetCapacity(); capacity.MaxRowCount > 0 {
 		r.SetWorkerCount(h.node.pool.CountWorkers())
+		r.SetCoreCount(capacity.CoreCount)
 		r.SetMaxRowCount(min(capacity.MaxRowCount, workerBytesPerIndexByte*mixer.GetMaxRowCount()))
 	}
+	h.node.pool.SetRoundDiskBytes(h.node.health.EstimateRoundBytes(h.node.countDistinctRows()))
 	var undialable machine.OperatorSet
 	for _, peer := range h.node.transport.GetPeerStatuses() {
 		if peer.HasFailedDial {

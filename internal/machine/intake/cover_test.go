@@ -105,13 +105,15 @@ func TestReceiptNeedsFiveAcksWithOneTarget(t *testing.T) {
 }
 
 func TestAbstainingOperatorGivesNoAck(t *testing.T) {
-	c := newCluster(t)
-	c.isolateNodes(6, 7, 8, 9)
-	c.nodes[5].SetAbstaining(true, false)
-	tip := c.submitBatch(NewLane(1, 1, 1), 1)
-	c.runFor(time.Second)
-	c.checkReceipt(1, tip, false)
-	c.nodes[5].SetAbstaining(false, false)
-	c.runFor(time.Second)
-	c.checkReceipt(1, tip, true)
+	for _, lacksBodies := range []bool{false, true} {
+		c := newCluster(t)
+		c.isolateNodes(6, 7, 8, 9)
+		c.nodes[5].SetAbstaining(!lacksBodies, lacksBodies)
+		tip := c.submitBatch(NewLane(1, 1, 1), 1)
+		c.runFor(time.Second)
+		c.checkReceipt(1, tip, false)
+		c.nodes[5].SetAbstaining(false, false)
+		c.runFor(time.Second)
+		c.checkReceipt(1, tip, true)
+	}
 }

@@ -8,6 +8,19 @@ import (
 	"petrel.example/petrel/internal/machine/machinetest"
 )
 
+// newReportedDetector returns operator 1 of nine with ownValue, after heartbeats of peers 2 and up with peerValues.
+func newReportedDetector[Value any](setValue func(*Detector, Value), ownValue Value, peerValues []Value) *Detector {
+	d := New(machinetest.NewEnv(1, 9))
+	setValue(d, ownValue)
+	for index, value := range peerValues {
+		sender := New(machinetest.NewEnv(index+2, 9))
+		setValue(sender, value)
+		sender.Tick()
+		d.HandleHeartbeat(index+2, sender.env.TakeEffects().Heartbeats[0].Message.(Heartbeat))
+	}
+	return d
+}
+
 func TestMaxRowCountFitsThisOperatorAndAQuorum(t *testing.T) {
 	for _, test := range []struct {
 		ownCount   int
@@ -20,14 +33,7 @@ func TestMaxRowCountFitsThisOperatorAndAQuorum(t *testing.T) {
 		{70, []int{1, 1, 1, 1, 90, 90, 90, 90}, 70},
 		{70, []int{10, 20, 30, 40, 50, 90, 90, 0}, 50},
 	} {
-		d := New(machinetest.NewEnv(1, 9))
-		d.SetMaxRowCount(test.ownCount)
-		for index, rowCount := range test.peerCounts {
-			sender := New(machinetest.NewEnv(index+2, 9))
-			sender.SetMaxRowCount(rowCount)
-			sender.Tick()
-			d.HandleHeartbeat(index+2, sender.env.TakeEffects().Heartbeats[0].Message.(Heartbeat))
-		}
+		d := newReportedDetector((*Detector).SetMaxRowCount, test.ownCount, test.peerCounts)
 		if actual := d.GetMaxRowCount(); actual != test.expected {
 			t.Errorf("%+v: %d rows", test, actual)
 		}
@@ -44,14 +50,7 @@ func TestRowTimeLiesBetweenThoseOfHonestOperators(t *testing.T) {
 		{[]time.Duration{10, 20, 40, 50, 1, 1, 1, 1}, 10},
 		{[]time.Duration{10, 20, 40, 50, -1, -1, 0, 0}, 30},
 	} {
-		d := New(machinetest.NewEnv(1, 9))
-		d.SetRowTime(30)
-		for index, rowTime := range test.peerTimes {
-			sender := New(machinetest.NewEnv(index+2, 9))
-			sender.SetRowTime(rowTime)
-			sender.Tick()
-			d.HandleHeartbeat(index+2, sender.env.TakeEffects().Heartbeats[0].Message.(Heartbeat))
-		}
+		d := newReportedDetector((*Detector).SetRowTime, 30, test.peerTimes)
 		if actual := d.GetRowTime(); actual != test.expected {
 			t.Errorf("%+v: %v", test, actual)
 		}
@@ -68,14 +67,7 @@ func TestWorkerCountIsThatOfThisOperatorAndOfAQuorum(t *testing.T) {
 		{4, []int{0, 0, 0, -1, 4, 4, 4, 4}, 4},
 		{1, []int{4, 4, 4, 4, 4, 4, 4, 4}, 1},
 	} {
-		d := New(machinetest.NewEnv(1, 9))
-		d.SetWorkerCount(test.ownCount)
-		for index, workerCount := range test.peerCounts {
-			sender := New(machinetest.NewEnv(index+2, 9))
-			sender.SetWorkerCount(workerCount)
-			sender.Tick()
-			d.HandleHeartbeat(index+2, sender.env.TakeEffects().Heartbeats[0].Message.(Heartbeat))
-		}
+		d := newReportedDetector((*Detector).SetWorkerCount, test.ownCount, test.peerCounts)
 		if actual := d.GetWorkerCount(); actual != test.expected {
 			t.Errorf("%+v: %d workers", test, actual)
 		}

@@ -151,10 +151,10 @@ func (r *Replica) Restore(key string, value []byte) error {
 func (r *Replica) SetMaxRowCount(rowCount int) { r.detector.SetMaxRowCount(rowCount) }
 
 // SetWorkerCount reports the number of workers, each of which has a link of its own.
-func (r *Replica) SetWorkerCount(workerCount int) {
-	r.detector.SetWorkerCount(workerCount)
-	r.slowness.speed.setWorkerCount(workerCount)
-}
+func (r *Replica) SetWorkerCount(workerCount int) { r.detector.SetWorkerCount(workerCount) }
+
+// SetCoreCount reports the cores of all workers together, or those of the operator's own process without any.
+func (r *Replica) SetCoreCount(coreCount int) { r.slowness.speed.setCoreCount(coreCount) }
 
 // SetTime supplies the time of the steps that follow. monotonic is the time since
 // the process started.

@@ -31,24 +31,24 @@ const (
 // speedMeter derives this operator's mixing rate from its self-tests, which wait for no peer.
 // It keeps the fastest, because the others shared the cores with intake or with a round.
 type speedMeter struct {
-	workerCount int
-	sampleCount int // Since workerCount last grew.
+	coreCount   int
+	sampleCount int // Since coreCount last grew.
 	period      int64
 	// decodeTimes holds the least time for a row in period and in the one before. 0 means none.
 	decodeTimes [2]time.Duration
 }
 
-// setWorkerCount scales the samples of a larger pool. A new one could fall into a burst, and be far too slow.
-func (m *speedMeter) setWorkerCount(workerCount int) {
-	if workerCount < m.workerCount && workerCount > 0 {
+// setCoreCount scales the samples of a larger pool. A new one could fall into a burst, and be far too slow.
+func (m *speedMeter) setCoreCount(coreCount int) {
+	if coreCount < m.coreCount {
 		for index := range m.decodeTimes {
-			m.decodeTimes[index] = m.decodeTimes[index] * time.Duration(m.workerCount) / time.Duration(workerCount)
+			m.decodeTimes[index] = m.decodeTimes[index] * time.Duration(m.coreCount) / time.Duration(coreCount)
 		}
 	}
-	if workerCount > m.workerCount {
+	if coreCount > m.coreCount {
 		m.sampleCount = 0
 	}
-	m.workerCount = cmp.Or(workerCount, m.workerCount)
+	m.coreCount = coreCount
 }
 
 func (m *speedMeter) addSample(decodeTime, uptime time.Duration) {

@@ -26,12 +26,12 @@ func TestSpeedMeterIgnoresABurstAndFollowsALastingChange(t *testing.T) {
 
 func TestSpeedMeterFollowsTheLossOfWorkers(t *testing.T) {
 	var meter speedMeter
-	meter.setWorkerCount(4)
+	meter.setCoreCount(32)
 	meter.addSample(300, 0)
-	for _, workerCount := range []int{4, 0, 3, 3} {
-		meter.setWorkerCount(workerCount)
+	for _, coreCount := range []int{32, 24, 24} {
+		meter.setCoreCount(coreCount)
 	}
 	if meter.addSample(900, time.Minute); meter.getDecodeTime() != 400 {
-		t.Errorf("the decode time is %v after the loss of one of four workers, expected 400ns", meter.getDecodeTime())
+		t.Errorf("the decode time is %v after the loss of 8 of 32 cores, expected 400ns", meter.getDecodeTime())
 	}
 }

@@ -100,3 +100,9 @@ func (m *Monitor) isDiskHung() bool { return m.loop.IsSyncHung() || m.disks.isPr
 func (m *Monitor) HasTranscriptDiskFailed() bool {
 	return m.disks.GetStatus().hasRoundsProbeFailed || m.isDiskHung()
 }
+
+// EstimateRoundBytes returns the disk space for a round of rowCount rows, or one like the latest if that is larger.
+// Its work files take about as much as its transcript.
+func (m *Monitor) EstimateRoundBytes(rowCount int) uint64 {
+	return 2 * estimateMinBytes(max(rowCount, int(m.latestInputCount.Load())))
+}

@@ -68,7 +68,8 @@ type Coordinator struct {
 	// layout is the latest one, which may be unfinished or have ended.
 	layout atomic.Pointer[mesh]
 	// refusalLogs limits what a process that is no member can write to the log.
-	refusalLogs rate.Sometimes
+	refusalLogs    rate.Sometimes
+	roundDiskBytes atomic.Uint64
 
 	mutex    sync.Mutex
 	members  []Member
@@ -89,6 +90,7 @@ type session struct {
 	lanAddress     string                 // Set before the first report.
 	report         atomic.Pointer[Report] // Nil until the worker is set up.
 	exclusionStart atomic.Pointer[time.Time]
+	isFull         atomic.Bool
 	isHandingOver  bool // It belongs to maintainLayouts.
 }
 
@@ -253,6 +255,9 @@ func (c *Coordinator) collectReports(s *session) error {
 			c.signalChange()
 		} else {
 			c.addUsage(s, previous, &report)
+			if report.FreeDiskBytes < minRoundFreeBytes && !s.hasFullDisk() {
+				c.signalChange()
+			}
 		}
 		c.waitForNextReport(s)
 	}

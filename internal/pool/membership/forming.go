@@ -47,7 +47,8 @@ func (c *Coordinator) maintainLayouts() {
 		case pendingSince.IsZero():
 			pendingSince, delay = time.Now(), 0
 		default:
-			err = errors.Join(err, c.replaceLayout(members, candidates, time.Since(pendingSince) > maxResizeDelay))
+			isUrgent := time.Since(pendingSince) > maxResizeDelay || current.hasFailingWorker(candidates)
+			err = errors.Join(err, c.replaceLayout(members, candidates, isUrgent))
 		}
 		if cause := fmt.Sprint(err); cause != loggedCause && c.lifetime.Err() == nil {
 			if loggedCause = cause; err != nil {
@@ -79,14 +80,14 @@ func (c *Coordinator) setFormedLayout(m *mesh, workers []*session) {
 	context.AfterFunc(m.Context, c.signalChange)
 }
 
-// listCandidates returns the sessions of members that are set up and not excluded.
+// listCandidates returns the sessions of members that are set up, not excluded and not full.
 func (c *Coordinator) listCandidates(members []Member) (candidates []*session) {
 	for _, member := range members {
 		if s := c.getSession(member.Key); s != nil && s.report.Load() != nil && !s.isExcluded() {
 			candidates = append(candidates, s)
 		}
 	}
-	return candidates
+	return c.removeFullWorkers(candidates)
 }
 
 // disconnectRemovedWorkers leaves the workers of current connected until that is replaced.
@@ -112,8 +113,8 @@ func isOutdated(current *formedLayout, members []Member, candidates []*session) 
 	return !slices.Equal(current.workers, candidates)
 }
 
-func (c *Coordinator) replaceLayout(members []Member, candidates []*session, isOverdue bool) error {
-	canReplace := func() bool { return c.getFormedLayout() == nil || isOverdue || c.config.CanResize() }
+func (c *Coordinator) replaceLayout(members []Member, candidates []*session, isUrgent bool) error {
+	canReplace := func() bool { return c.getFormedLayout() == nil || isUrgent || c.config.CanResize() }
 	if !canReplace() {
 		return nil
 	}

@@ -134,13 +134,13 @@ func (p *testPool) startCoordinator(address string) {
 
 // testWorker implements Services.
 type testWorker struct {
-	config      WorkerConfig
-	coreCount   int
-	attachErr   error
-	usedSeconds atomic.Uint64
-	keyShare    atomic.Pointer[[]byte] // The slice that the last layout got.
-	layout      atomic.Pointer[pool.Layout]
-	stop        func() error
+	config                     WorkerConfig
+	coreCount                  int
+	attachErr                  error
+	usedSeconds, freeDiskBytes atomic.Uint64
+	keyShare                   atomic.Pointer[[]byte] // The slice that the last layout got.
+	layout                     atomic.Pointer[pool.Layout]
+	stop                       func() error
 }
 
 func (w *testWorker) AttachLayout(layout *pool.Layout, keyShare []byte) (func(), error) {
@@ -160,12 +160,16 @@ func (w *testWorker) AttachSession(mux *pool.Mux) {
 func (w *testWorker) SetPeerAddresses([]PeerAddress) {}
 func (w *testWorker) GetReport() Report {
 	used := w.usedSeconds.Load()
-	return Report{Capacity: Capacity{w.coreCount, 1000}, Usage: wire.Usage{CPUSeconds: float64(used), BytesSent: used}}
+	return Report{
+		Capacity: Capacity{w.coreCount, 1000}, FreeDiskBytes: w.freeDiskBytes.Load(),
+		Usage: wire.Usage{CPUSeconds: float64(used), BytesSent: used},
+	}
 }
 func (w *testWorker) Close() {}
 
 func (p *testPool) newWorker() *testWorker {
 	w := &testWorker{coreCount: 1}
+	w.freeDiskBytes.Store(1 << 40)
 	w.config = WorkerConfig{
 		Key: generateKey(), Coordinator: p.target, Logger: p.config.Logger,
 		StartServices: func(Setup) (Services, error) { return w, nil },

@@ -70,7 +70,7 @@ func (c *Coordinator) ListWorkers() (workers []WorkerStatus) {
 			status.State, status.Report = wire.WorkerActive, *s.report.Load()
 		case member.IsLeaving:
 			status.State, status.Report = wire.WorkerLeaving, *s.report.Load()
-		case s.isExcluded():
+		case s.isExcluded() || s.hasFullDisk():
 			status.State, status.Report = wire.WorkerExcluded, *s.report.Load()
 		default:
 			status.State, status.Report = wire.WorkerWaiting, *s.report.Load()

@@ -135,6 +135,20 @@ func TestWorkersGiveReceiptsAndAddNoCopy(t *testing.T) {
 	}
 }
 
+// A lookup that took its failure for "new" would batch the copy again.
+func TestFailedLookupBatchesNothing(t *testing.T) {
+	c := newCluster(t, 3)
+	p, submissions := c.startPool(c.openDisks(2)...), c.network.GenerateSubmissions(1, 2)
+	c.submitToWorker(p.workers[0], submissions[0])
+	screenMethod.Handle(p.coordinator.Mux, func(context.Context, screenRequest) (screening, error) {
+		return screening{Labels: map[uint64]labelRoom{1: {labelScreening{Capacity: 2}, 2, 2}}}, context.DeadlineExceeded
+	})
+	counts, _ := c.submitToWorker(p.workers[1], submissions...)
+	if ownCount, _ := c.getNode(1).index.countOwn(1); counts[wire.CodeRecovering] != 2 || ownCount != 1 {
+		t.Errorf("results %v with %d batched submissions, expected two refusals and one", counts, ownCount)
+	}
+}
+
 func TestConcurrentWorkersStayWithinTheCapacity(t *testing.T) {
 	const capacity = 50
 	c := newCluster(t, 3)

@@ -1,6 +1,7 @@
 package workertest
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 
@@ -31,4 +32,30 @@ func TestCapacityFollowsTheMemoryOfAllMachines(t *testing.T) {
 			return nil
 		})
 	}
+}
+
+// The self-tests need idle cores, so this test is not parallel. Each keeps its fastest sample, so both capacities only grow.
+func TestOneMachineAcceptsRoundsAsLargeAsAnEqualPool(t *testing.T) {
+	single := clustertest.NewCluster(t, 3, clustertest.NewParameters())
+	single.StartOperators(1, 2, 3)
+	pools := clustertest.NewCluster(t, 3, clustertest.NewParameters(), 2)
+	for _, worker := range pools.ListWorkers() {
+		pools.RequireSuccess(pools.StartWorker(worker, "GOMAXPROCS=1"))
+	}
+	pools.StartOperators(1, 2, 3)
+	pools.WaitForWorkers(pools.ListWorkers()...)
+	// That leaves time for the first series of self-tests, and for one more.
+	pools.WaitForRound(1, pools.Client.GetOpenRound()+4)
+	getCapacity := func(c *clustertest.Cluster) float64 {
+		return listSamples(fetchMetrics(c, 1), "petrel_round_capacity_submissions")[0]
+	}
+	single.WaitUntil(func() error {
+		singleCapacity, poolCapacity := getCapacity(single), getCapacity(pools)
+		summary := fmt.Sprintf("one process with two cores accepts %.0f rows, and two workers with one each %.0f", singleCapacity, poolCapacity)
+		if ratio := singleCapacity / poolCapacity; ratio < 0.9 || ratio > 1.25 {
+			return errors.New(summary)
+		}
+		t.Log(summary)
+		return nil
+	})
 }

@@ -120,7 +120,7 @@ func listLayoutTimes(c *clustertest.Cluster) (startTimes []time.Time) {
 // may lack the operator's shuffle, and the next one must have it, although the worker is still damaged.
 func TestLostWorkerCostsOneShuffleAndNoReceipt(t *testing.T) {
 	t.Parallel()
-	for index, name := range []string{"kill", "pause", "cut", "power loss", "old disk", "empty disk"} {
+	for index, name := range []string{"kill", "pause", "cut", "power loss", "full disk", "empty disk", "old disk"} {
 		t.Run(name, func(t *testing.T) {
 			c := newCluster(t, 2)
 			// A small round has one range, which the first worker owns.
