@@ -12,7 +12,7 @@ import (
 	"petrel.example/petrel/protocol"
 )
 
-const locationBlockSize = 4096
+const locationBlockSize = 2048
 
 // inputSet is an immutable input set. The submissions' bytes stay in its source.
 type inputSet struct {
@@ -64,9 +64,12 @@ func (s *Service) buildInputSet(job intake.BuildInputSet, previous *inputSet) (*
 			previousID = batchIDs.getID(locations[start-1])
 		}
 		row, _ := slices.BinarySearchFunc(ids, previousID, protocol.SubmissionID.Compare)
-		for _, location := range locations[start:end] {
+		// A loop without branches lets the cache misses of many IDs overlap.
+		var blockIDs [locationBlockSize]protocol.SubmissionID
+		batchIDs.readIDs(blockIDs[:], locations[start:end])
+		for i, location := range locations[start:end] {
 			// ids is a subsequence of the sorted candidates, so row advances by at most one.
-			id := batchIDs.getID(location)
+			id := blockIDs[i]
 			if id != previousID && row < len(ids) && ids[row] == previousID {
 				row++
 			}

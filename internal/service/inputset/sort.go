@@ -24,6 +24,13 @@ func (t idTable) getID(location idLocation) protocol.SubmissionID {
 	return protocol.SubmissionID{Label: binary.BigEndian.Uint64(encoded), Hash: protocol.Hash(encoded[8:])}
 }
 
+// readIDs sets the first elements of ids to the IDs at locations.
+func (t idTable) readIDs(ids []protocol.SubmissionID, locations []idLocation) {
+	for i, location := range locations {
+		ids[i] = t.getID(location)
+	}
+}
+
 // sortIDs returns the IDs, which have label round-1 or round, in order with their locations.
 func (t idTable) sortIDs(ctx context.Context, round uint64, buffers *preallocation) ([]protocol.SubmissionID, []idLocation, error) {
 	idCount := 0
@@ -45,10 +52,8 @@ func (t idTable) sortIDs(ctx context.Context, round uint64, buffers *preallocati
 		}
 		return t.getID(a).Compare(t.getID(b))
 	})
-	return ids, locations, parallel.ForBlocks(ctx, idCount, 4096, func(_, start, end int) error {
-		for i := start; i < end; i++ {
-			ids[i] = t.getID(locations[i])
-		}
+	return ids, locations, parallel.ForBlocks(ctx, idCount, locationBlockSize, func(_, start, end int) error {
+		t.readIDs(ids[start:], locations[start:end])
 		return nil
 	})
 }
