@@ -6,7 +6,7 @@ import (
 	"petrel.example/petrel/protocol"
 )
 
-// This file computes the bounds that docs/security.md derives. messageDelay is the actual time for a
+// This file computes the bounds that docs/design/delay-bound.md derives. messageDelay is the actual time for a
 // message between honest operators, which is at most Δ/4.
 
 // GetSealBound returns the latest time from the cutoff at which an honest operator assumes all honest

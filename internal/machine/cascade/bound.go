@@ -24,7 +24,7 @@ type MixAssumptions struct {
 }
 
 // MixBound holds the terms of the time from the decision of a late round to its publication.
-// docs/security.md derives each.
+// docs/design/delay-bound.md derives each.
 type MixBound struct {
 	Preparation, Stages, Disputes, Proofs, Budgets, Sources, Ending time.Duration
 }

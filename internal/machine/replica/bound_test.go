@@ -17,7 +17,7 @@ func TestDocumentedBoundFollowsFromConstants(t *testing.T) {
 	if bound >= 180*time.Second {
 		t.Errorf("the bound is %v, expected less than 180 s", bound)
 	}
-	document, err := os.ReadFile("../../../docs/security.md")
+	document, err := os.ReadFile("../../../docs/design/delay-bound.md")
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -33,7 +33,7 @@ func TestDocumentedBoundFollowsFromConstants(t *testing.T) {
 		"Ending": {four.Ending, three.Ending}, "Total": {early + four.GetTotal(), late + three.GetTotal()},
 	} {
 		if row := fmt.Sprintf("| %s | %.1f | %.1f |", term, times[0].Seconds(), times[1].Seconds()); !strings.Contains(string(document), row) {
-			t.Errorf("docs/security.md lacks the row %q", row)
+			t.Errorf("docs/design/delay-bound.md lacks the row %q", row)
 		}
 	}
 }
