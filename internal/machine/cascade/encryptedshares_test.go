@@ -171,3 +171,28 @@ func TestListThatIsFetchedAgainGetsNewEncryptedShares(t *testing.T) {
 		t.Errorf("%d encrypted shares, expected %d", countJobs[job.EncryptShare](r.fixture), 2*firstCount)
 	}
 }
+
+func TestIdleShufflerPreparesOtherSlicesOneAtATime(t *testing.T) {
+	for rowCount, expected := range map[int][]int{testRowCount: {6, 6, 6, 6}, 200_000: {6, 7, 8, 9}} {
+		r := newFixture().decideRound(rowCount)
+		r.finishInput()
+		var actual []int
+		for range expected {
+			var preparations []*workspace.Task
+			for _, task := range r.work.ListTasks() {
+				if task.Key.Kind == workspace.PrepareShareTask {
+					preparations = append(preparations, task)
+				}
+			}
+			actual = append(actual, len(preparations))
+			for _, task := range preparations {
+				if task.IsRunning() {
+					r.fixture.HandleResult(job.Done{Task: task.Task})
+				}
+			}
+		}
+		if !slices.Equal(actual, expected) {
+			t.Errorf("%d rows: %v preparations after each step, expected %v", rowCount, actual, expected)
+		}
+	}
+}

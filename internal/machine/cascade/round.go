@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"petrel.example/petrel/internal/machine"
-	"petrel.example/petrel/internal/machine/cascade/decryption"
 	"petrel.example/petrel/internal/machine/cascade/exclusion"
 	"petrel.example/petrel/internal/machine/cascade/gossip"
 	"petrel.example/petrel/internal/machine/cascade/job"
@@ -25,7 +24,6 @@ type components struct {
 	input   roundrecord.ChainInput // List is zero until OpenInput is done.
 	attempt recordlog.Attempt
 	timing  timing.Timing
-	sharers decryption.SharerChoice
 
 	timeline   *timeline.Timeline
 	exclusions *exclusion.Set
@@ -88,7 +86,6 @@ func (r *round) setInput(root protocol.Hash, rowCount int) {
 	}
 	r.pacer.roundTrip = min(r.topology.getQuorumRoundTrip(), 2*r.env.Network.MaxMessageDelay)
 	r.accuser.blocked = r.meter.GetBlockedPeers(rowCount)
-	r.sharers = decryption.NewSharerChoice(r.env, r.meter.ListDecodeTimes())
 	r.work.CancelUnplannedTasks()
 	r.work.DropFilesExcept(nil)
 	r.input, r.attempt = roundrecord.ChainInput{Round: r.number, InputRoot: root, RowCount: rowCount}, recordlog.Attempt{}

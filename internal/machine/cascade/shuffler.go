@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"petrel.example/petrel/internal/machine"
+	"petrel.example/petrel/internal/machine/cascade/decryption"
 	"petrel.example/petrel/internal/machine/cascade/job"
 	"petrel.example/petrel/internal/machine/cascade/recordlog"
 	"petrel.example/petrel/internal/machine/cascade/timeline"
@@ -132,15 +133,7 @@ func (s *shuffler) planPrefetch() {
 	if a.GetChain() != nil && s.work.IsHeld(last) {
 		return // EncryptShare would wait for a preparation at its low priority.
 	}
-	for index, rows := range recordlog.ListSlices(last.RowCount, len(a.Order)) {
-		if s.sharers.ListSharers(a.Order, index).Contains(s.env.Self) {
-			key := workspace.TaskKey{Kind: workspace.PrepareShareTask, File: job.File{Scope: last.Scope, Slice: index}}
-			s.work.PlanTask(key, func(t *workspace.Task) job.Job {
-				t.Inputs = []job.File{last}
-				return job.PrepareShare{Task: t.Task, List: last, Slice: rows}
-			})
-		}
-	}
+	decryption.PlanPreparedShares(s.env, s.work, a.Order, last)
 }
 
 // planOwnProof proves the stage own, whose secrets the mixer holds, for the chain c.

@@ -41,7 +41,7 @@ func (v *verifier) openRun(c *recordlog.Chain) *chainRun {
 	if v.runs[c] == nil {
 		v.runs[c] = &chainRun{decryption: decryption.New(decryption.Round{Env: v.env, Timing: &v.timing,
 			Timeline: v.timeline, Log: v.log, Statuses: v.statuses, Work: v.work, Downloads: v.downloads,
-			Silences: v.silences, Sharers: &v.sharers, InvalidSharers: &v.invalidSharers}, c)}
+			Silences: v.silences, InvalidSharers: &v.invalidSharers}, c)}
 	}
 	return v.runs[c]
 }

@@ -31,7 +31,6 @@ type Round struct {
 	Work      *workspace.Workspace
 	Downloads *transfer.Downloader
 	Silences  *exclusion.Silences
-	Sharers   *SharerChoice
 	// InvalidSharers have sent an invalid share in any round. Their shares are verified before use.
 	InvalidSharers *machine.OperatorSet
 }

@@ -58,7 +58,7 @@ func (d *Decryption) requestShare(s *sliceRun, operator int) {
 // PlanEncryptedShares requires that the chain's last list is held.
 func (d *Decryption) PlanEncryptedShares() {
 	for _, s := range d.slices {
-		if d.findEncryption(s) != nil || d.isDefaultSharer(s, d.Env.Self) {
+		if d.findEncryption(s) != nil || d.isDefaultSharer(s, d.Env.Self) || d.isSharePrepared(s) {
 			d.planEncryption(s)
 		}
 	}

@@ -38,7 +38,7 @@ func (d *Decryption) updateAnnouncers() {
 
 // listGatedSharers returns the operators whose share of s waits for no gate.
 func (d *Decryption) listGatedSharers(s *sliceRun) machine.OperatorSet {
-	return s.announcers | d.gatedOperators&d.Sharers.ListSharers(d.chain.Order, s.Index)
+	return s.announcers | d.gatedOperators&listDefaultSharers(d.Env, d.chain.Order, s.Index)
 }
 
 // planExtraShare makes one extra share at a time, for the slice that has the fewest sharers at its start.

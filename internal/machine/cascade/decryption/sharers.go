@@ -1,54 +1,60 @@
 package decryption
 
 import (
-	"cmp"
 	"slices"
-	"time"
 
 	"petrel.example/petrel/internal/machine"
+	"petrel.example/petrel/internal/machine/cascade/job"
+	"petrel.example/petrel/internal/machine/cascade/recordlog"
+	"petrel.example/petrel/internal/machine/cascade/workspace"
 )
 
 const (
 	// spareSharerCount keeps the operator whose gate opens last from delaying other combiners.
 	spareSharerCount = 1
-	// A processor that needs exemptSlowdown times as long as the median makes shares only on request.
-	exemptSlowdown = 1.25
+	// From minIdleShareRowCount rows on, a slow operator delays the cascade for longer than a share takes.
+	minIdleShareRowCount = 200_000
 )
 
-// SharerChoice says who makes the shares of each slice without being asked. Operators derive it from
-// the speeds that they have reported. If their views differ, a combiner asks everybody after a wait.
-type SharerChoice struct {
-	quorum int
-	exempt machine.OperatorSet
-}
-
-// NewSharerChoice exempts at most a third of the operators. decodeTimes is by roster index.
-func NewSharerChoice(env *machine.Env, decodeTimes []time.Duration) SharerChoice {
-	choice := SharerChoice{quorum: env.Quorum()}
-	reporters := env.SelectOperators(func(operator int) bool { return decodeTimes[operator] > 0 })
-	ranking := slices.SortedStableFunc(reporters.All(), func(a, b int) int {
-		return cmp.Compare(decodeTimes[b], decodeTimes[a])
-	})
-	for _, operator := range ranking[:len(ranking)/3] {
-		median := decodeTimes[ranking[len(ranking)/2]]
-		if decodeTimes[operator] > time.Duration(exemptSlowdown*float64(median)) {
-			choice.exempt.Add(operator)
-		}
-	}
-	return choice
-}
-
-// ListSharers returns the combiner of the slice at index and the shufflers just before it, without the exempt ones.
-func (c SharerChoice) ListSharers(order []int, index int) (sharers machine.OperatorSet) {
-	shufflers := machine.NewOperatorSet(order...)
-	eligible, count := shufflers&^c.exempt, c.quorum
-	if eligible == shufflers || eligible.Len() < count {
-		eligible, count = shufflers, c.quorum+spareSharerCount
-	}
-	for distance := 0; distance < len(order) && sharers.Len() < count; distance++ {
-		if operator := order[(index-distance+len(order))%len(order)]; eligible.Contains(operator) {
-			sharers.Add(operator)
-		}
+// listDefaultSharers returns the operators that make a share of the slice at index without
+// a request: its combiner and the shufflers just before it.
+func listDefaultSharers(env *machine.Env, order []int, index int) (sharers machine.OperatorSet) {
+	for distance := range min(env.Quorum()+spareSharerCount, len(order)) {
+		sharers.Add(order[(index-distance+len(order))%len(order)])
 	}
 	return sharers
+}
+
+func getPreparationKey(lastList job.File, index int) workspace.TaskKey {
+	return workspace.TaskKey{Kind: workspace.PrepareShareTask, File: job.File{Scope: lastList.Scope, Slice: index}}
+}
+
+// PlanPreparedShares computes this operator's default shares of lastList while the cascade runs. If time is left,
+// it goes on with the other slices, one at a time. A slow operator causes both that idle time and the need for them.
+func PlanPreparedShares(env *machine.Env, work *workspace.Workspace, order []int, lastList job.File) {
+	rows := recordlog.ListSlices(lastList.RowCount, len(order))
+	planSlice := func(index int) (isDone bool) {
+		return work.PlanTask(getPreparationKey(lastList, index), func(t *workspace.Task) job.Job {
+			t.Inputs = []job.File{lastList}
+			return job.PrepareShare{Task: t.Task, List: lastList, Slice: rows[index]}
+		}).IsDone()
+	}
+	position := slices.Index(order, env.Self)
+	isIdle := position >= 0 && lastList.RowCount >= minIdleShareRowCount
+	// The default slices come first in this order.
+	for distance := range order {
+		index := (max(position, 0) + distance) % len(order)
+		if index < len(rows) && (isIdle || listDefaultSharers(env, order, index).Contains(env.Self)) {
+			isIdle = planSlice(index) && isIdle
+		}
+	}
+}
+
+func (d *Decryption) isDefaultSharer(s *sliceRun, operator int) bool {
+	return listDefaultSharers(d.Env, d.chain.Order, s.Index).Contains(operator)
+}
+
+// isSharePrepared reports whether this operator's share of s lacks only its proofs.
+func (d *Decryption) isSharePrepared(s *sliceRun) bool {
+	return d.Work.FindTask(getPreparationKey(d.chain.GetFile(job.ListFile), s.Index)).IsDone()
 }

@@ -78,10 +78,6 @@ func (d *Decryption) findShareRecord(s *sliceRun, operator int) *roundrecord.Sha
 	return nil
 }
 
-func (d *Decryption) isDefaultSharer(s *sliceRun, operator int) bool {
-	return d.Sharers.ListSharers(d.chain.Order, s.Index).Contains(operator)
-}
-
 // isShareAnnounced reports whether operator has announced the key of an encrypted share, or a plain share.
 func (s *sliceRun) isShareAnnounced(operator int) bool {
 	return s.hasKey(operator) || slices.ContainsFunc(s.Shares, func(share roundrecord.Share) bool {

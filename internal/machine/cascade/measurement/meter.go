@@ -154,8 +154,8 @@ func (m *Meter) GetSlowOperators() machine.OperatorSet {
 	return slow
 }
 
-// ListDecodeTimes returns each Report.DecodeTime of the baseline, by roster index.
-func (m *Meter) ListDecodeTimes() []time.Duration {
+// listDecodeTimes returns each Report.DecodeTime of the baseline, by roster index.
+func (m *Meter) listDecodeTimes() []time.Duration {
 	decodeTimes := make([]time.Duration, len(m.baseline.reports))
 	for operator := range decodeTimes {
 		decodeTimes[operator] = m.baseline.reports[operator].DecodeTime
@@ -165,7 +165,7 @@ func (m *Meter) ListDecodeTimes() []time.Duration {
 
 // GetQuorumShuffleTime covers operators that share their cores, because all measure at the same time.
 func (m *Meter) GetQuorumShuffleTime(rowCount int) time.Duration {
-	decodeTimes := m.ListDecodeTimes()[1:]
+	decodeTimes := m.listDecodeTimes()[1:]
 	slices.Sort(decodeTimes)
 	return decodesPerShuffle * time.Duration(rowCount) * decodeTimes[m.env.GetMaxFaultCount()]
 }
