@@ -22,7 +22,7 @@ const (
 
 var (
 	firstSeed = flag.Uint64("first-seed", 0, "first seed of TestSeeds and TestSearch")
-	seedCount = flag.Int("seed-count", 0, "number of seeds of TestSeeds and TestLiarsAtAnyTiming (default by test)")
+	seedCount = flag.Int("seed-count", 0, "number of seeds of TestSeeds, TestRotationSeeds and TestLiarsAtAnyTiming (default by test)")
 )
 
 func TestMain(m *testing.M) {
@@ -37,6 +37,16 @@ func TestSeeds(t *testing.T) {
 	})
 	t.Run("supermajority", func(t *testing.T) {
 		runSeeds(t, supermajoritySeedCount, simulator.Supermajority, simulator.RunSeed)
+	})
+}
+
+func TestRotationSeeds(t *testing.T) {
+	const majoritySeedCount, supermajoritySeedCount = 40, 5
+	t.Run("majority", func(t *testing.T) {
+		runSeeds(t, majoritySeedCount, simulator.Majority, simulator.RunRotationSeed)
+	})
+	t.Run("supermajority", func(t *testing.T) {
+		runSeeds(t, supermajoritySeedCount, simulator.Supermajority, simulator.RunRotationSeed)
 	})
 }
 

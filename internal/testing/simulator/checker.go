@@ -21,6 +21,8 @@ type checker struct {
 	receiptChecker
 	// isForkAllowed is set beyond the fault model, where P1 and P3 are not promised.
 	isForkAllowed bool
+	// isKeyLossAllowed is set once honest administrators have accepted the loss of a key, and of its receipts.
+	isKeyLossAllowed bool
 	// isSecondHeaderAllowed is set if the two sides of a fork stay apart for longer than the release rule waits.
 	isSecondHeaderAllowed bool
 	// ignoresUnusedAcks forgets each ack after intake.AckTimeout, as every honest entry does. That suits
@@ -276,6 +278,7 @@ func (c *checker) observePublication(n *node, header protocol.SignedHeader) {
 
 func (c *checker) addHeader(header protocol.SignedHeader) {
 	c.headers = append(c.headers, header)
+	c.checkHeaderKeys(header.Header)
 	for _, id := range c.inputSets[header.InputRoot] {
 		if earlier := c.publishedIn[id]; earlier != 0 {
 			c.failf("P1: submission %s is in rounds %d and %d", id, earlier, header.Round)

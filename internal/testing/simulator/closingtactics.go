@@ -89,7 +89,7 @@ func (c *coalition) requestAcks(label uint64) {
 // schedulePrivateBatches collects as few honest acks as a receipt needs, at the edges of each label's window.
 func (c *coalition) schedulePrivateBatches() {
 	for range c.random.IntN(2 * lastLabel) {
-		label := 1 + c.random.Uint64N(lastLabel)
+		label := c.getOpenRound() + c.random.Uint64N(lastLabel)
 		delay, count := c.drawSubmissionTime(label), drawItem(c.world, 1, c.network.MinRoundSize)
 		c.schedule(delay, func() {
 			recipient := drawItem(c.world, c.listNodes(c.getHonest())...)

@@ -36,6 +36,7 @@ type strategy struct {
 	// revealPercent is the probability of showing a decision as soon as one can be completed.
 	revealPercent int
 	closingTactics
+	rotationTactics
 
 	clockShift      time.Duration
 	mixPercents     [mixTacticCount]int // The probability of each tactic, at each opportunity.

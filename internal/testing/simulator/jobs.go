@@ -11,6 +11,7 @@ import (
 	"petrel.example/petrel/internal/machine/machinetest"
 	"petrel.example/petrel/internal/machine/publish"
 	"petrel.example/petrel/internal/machine/release"
+	"petrel.example/petrel/internal/machine/rotation"
 	"petrel.example/petrel/internal/roundrecord"
 	"petrel.example/petrel/protocol"
 )
@@ -120,8 +121,12 @@ func (p *process) runJob(job machine.Job) {
 		p.scheduleStep(duration, func() { p.downloadRounds(job.Headers) })
 	case publish.ReadHeaders:
 		p.scheduleResult(p.drawJobDuration(), publish.HeadersRead{Peer: job.Peer, Headers: p.disk.headers[job.FirstRound-1 : job.LastRound]})
+	case rotation.Job:
+		p.runRotationJob(job)
 	default:
-		p.runCascadeJob(job)
+		if p.hasKeyFor(job) {
+			p.runCascadeJob(job)
+		}
 	}
 }
 

@@ -68,7 +68,7 @@ func (p *process) send(envelope machine.Envelope) {
 	for _, recipient := range p.listRecipients(envelope.Recipient) {
 		sent := message
 		if p.isMalicious() {
-			sent = p.coalition.rewriteMessage(recipient, message)
+			sent = p.coalition.rewriteRotationMessage(p.index, recipient, p.coalition.rewriteMessage(recipient, message))
 		}
 		if sent != nil && recipient != p.node && (p.filterMessage == nil || p.filterMessage(sent)) &&
 			(p.filterLink == nil || p.filterLink(p.index, recipient.index, sent)) {

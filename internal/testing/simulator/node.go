@@ -12,6 +12,7 @@ import (
 	"petrel.example/petrel/internal/machine/machinetest"
 	"petrel.example/petrel/internal/machine/recovery"
 	"petrel.example/petrel/internal/machine/replica"
+	"petrel.example/petrel/internal/machine/rotation"
 	"petrel.example/petrel/protocol"
 )
 
@@ -25,14 +26,15 @@ type disk struct {
 	store      machinetest.Store
 	headers    []protocol.SignedHeader // The published rounds, from round 1.
 	transcript protocol.Hash           // The header hash of the last transcript written.
+	shares     map[protocol.Hash]share // By key ID.
 	// isLost is the shell's verdict on the data directory, until the replica has recorded it.
 	isLost bool
 }
 
-func newEmptyDisk() disk { return disk{store: machinetest.Store{}} }
+func newEmptyDisk() disk { return disk{store: machinetest.Store{}, shares: map[protocol.Hash]share{}} }
 
 func (d disk) clone() disk {
-	d.store, d.headers = maps.Clone(d.store), slices.Clone(d.headers)
+	d.store, d.headers, d.shares = maps.Clone(d.store), slices.Clone(d.headers), maps.Clone(d.shares)
 	return d
 }
 
@@ -81,6 +83,7 @@ type process struct {
 
 	lastBuild *inputSetBuild
 	window    intake.Window
+	keys      rotation.SetKeys
 	lanes     map[uint64]*intake.Lane
 	linkState
 	mixerState

@@ -66,7 +66,7 @@ func (c *checker) addReceipts(acked *batch) {
 func (c *checker) checkReceipts(ids []protocol.SubmissionID) {
 	for _, id := range ids {
 		switch round, latestRound := c.publishedIn[id], uint64(len(c.headers)); {
-		case c.isForkAllowed || id.Label > latestRound:
+		case c.isForkAllowed || id.Label > latestRound || c.headers[id.Label-1].IsKeyLost:
 		case round == 0 && id.Label < latestRound:
 			c.failf("P1: submission %s has a receipt and is in neither round %d nor %d", id, id.Label, id.Label+1)
 		case round != id.Label && c.isOnTime[id] && c.configuration.Settings(id.Label).IsOnTimeEnforced:

@@ -77,7 +77,7 @@ func RunSeedAtAnyTiming(roster Roster, seed uint64) SeedResult {
 }
 
 func (w *world) runSeed(seed uint64, model faultModel) SeedResult {
-	w.runFaultModel(model)
+	w.runGuarded(func() { w.runFaultModel(model) })
 	result := SeedResult{Checksum: w.checksum, Duration: w.now, Coverage: w.measureCoverage()}
 	if w.err != nil {
 		result.Err = fmt.Errorf("seed %d (%s): %w", seed, model, w.err)
@@ -85,12 +85,17 @@ func (w *world) runSeed(seed uint64, model faultModel) SeedResult {
 	return result
 }
 
-func (w *world) runFaultModel(model faultModel) {
+// runGuarded turns a panic in run into a violation.
+func (w *world) runGuarded(run func()) {
 	defer func() {
 		if cause := recover(); cause != nil {
 			w.failf("panic: %v\n%s", cause, debug.Stack())
 		}
 	}()
+	run()
+}
+
+func (w *world) runFaultModel(model faultModel) {
 	w.drawMinRoundSize()
 	w.configureFaults(model)
 	w.logf("malicious %09b, timely %09b, %+v", w.coalition.members, w.timely, w.coalition.strategy)
@@ -213,7 +218,7 @@ func (w *world) configureFaults(model faultModel) {
 func (w *world) scheduleSubmissions(count int) {
 	labels := make([]uint64, 2*lastLabel)
 	for index := range labels {
-		labels[index] = 1 + w.random.Uint64N(lastLabel)
+		labels[index] = w.getOpenRound() + w.random.Uint64N(lastLabel)
 	}
 	for range count {
 		label := drawItem(w, labels...)
@@ -228,9 +233,10 @@ func (w *world) scheduleSubmissions(count int) {
 	}
 }
 
+// drawSubmissionTime returns a delay from now.
 func (w *world) drawSubmissionTime(label uint64) time.Duration {
 	edge := drawItem(w, -w.drawDuration(roundDuration), 0, 0, roundDuration/2, roundDuration)
-	return w.getCutoff(label) + edge - delta + w.drawDuration(3*delta/2)
+	return w.getCutoff(label) - w.now + edge - delta + w.drawDuration(3*delta/2)
 }
 
 // scheduleApprovals has a quorum and two more operators approve amendment in the first half of round 1.

@@ -1,0 +1,216 @@
+package simulator
+
+import (
+	"testing"
+	"time"
+
+	"petrel.example/petrel/internal/machine"
+	"petrel.example/petrel/internal/machine/liveness"
+	"petrel.example/petrel/internal/machine/replica"
+	"petrel.example/petrel/internal/machine/rotation"
+	"petrel.example/petrel/protocol"
+)
+
+// secondKeyLabel is the first label of the second key, if the first attempt succeeds.
+const secondKeyLabel = 1 + protocol.MinEpochRoundCount
+
+func (w *world) expectReceiptPublished(entry int) {
+	id := w.submitForReceipt(entry)
+	w.waitForPublication(w.getHonest()&newSet(entry), id.Label)
+	w.expect(w.checker.publishedIn[id] == id.Label, "label %d is in round %d", id.Label, w.checker.publishedIn[id])
+}
+
+func TestKeysRotateOnScheduleWithoutDelayingRounds(t *testing.T) {
+	t.Parallel()
+	w := startScenario(t, 1, setKeyEpochs)
+	w.usesCodec = true
+	for round := uint64(1); round <= 2*protocol.MinEpochRoundCount+2 && w.err == nil; round++ {
+		w.submitForReceipt(int(round%operatorCount) + 1)
+		w.expectPublicationWithin(allOperators, round, 2*delta+1500*time.Millisecond)
+		w.expectShufflers(round, allOperators)
+		w.checkErasure(allOperators)
+		firstLabel := w.checker.headers[round-1].KeyFirstLabel
+		w.expect(firstLabel == round-(round-1)%protocol.MinEpochRoundCount, "round %d has the key of label %d", round, firstLabel)
+	}
+}
+
+// newRelayFilter returns a filterLink under which victim gets its first share key of liar from liar itself.
+func newRelayFilter(liar, victim int) func(sender, recipient int, message machine.Message) bool {
+	var informedRound uint64
+	return func(sender, recipient int, message machine.Message) bool {
+		state, isState := message.(rotation.State)
+		if isState && sender == victim && state.ShareKeys[liar-1] != nil {
+			informedRound = state.ExpiryRound
+		}
+		return !isState || recipient != victim || sender == liar || state.ExpiryRound == informedRound
+	}
+}
+
+func TestBlockedRotationKeepsKeyAndNamesOperator(t *testing.T) {
+	t.Parallel()
+	for tactic, expected := range map[rotationTactic]rotation.Reason{
+		ignoreRotation: rotation.ReasonAbsent, signTwoShareKeys: rotation.ReasonInvalidMessage,
+		dealInvalidShare: rotation.ReasonInvalidMessage, disputeValidShare: rotation.ReasonInvalidMessage,
+	} {
+		w := startScenario(t, 1, setKeyEpochs)
+		w.coalition.members, w.coalition.rotationTactics = newSet(4), rotationTactics{tactic, 7}
+		if tactic == signTwoShareKeys {
+			w.filterLink = newRelayFilter(4, 7)
+		}
+		w.runUntil(w.getCutoff(secondKeyLabel+2), nil)
+		w.expectReceiptPublished(1)
+		w.expect(w.getNextKeyLabel() == 0 && w.checker.headers[secondKeyLabel].KeyID == w.network.ID, "tactic %d: a key is adopted", tactic)
+		for _, n := range w.listNodes(w.getHonest()) {
+			failure := n.getStatus().RotationFailure
+			w.expect(failure != nil && failure.Reason == expected && failure.Blockers == newSet(4),
+				"tactic %d: operator %d reports %+v, expected %s by operator 4", tactic, n.index, failure, expected)
+		}
+		w.checkErasure(w.getHonest())
+		w.coalition.rotationTactic = followRotation
+		w.waitForNextKey(2 * rotation.AttemptRoundCount)
+		w.runFor(time.Second)
+		w.expect(w.getNode(1).getStatus().RotationFailure == nil, "tactic %d: the failure outlasts the next key", tactic)
+	}
+}
+
+func TestLiarsCannotMakeAnHonestOperatorBlock(t *testing.T) {
+	t.Parallel()
+	w := startScenario(t, 1, setKeyEpochs)
+	w.coalition.members, w.coalition.rotationTactics = firstLeaders, rotationTactics{hideFromVictim, 7}
+	w.expect(w.waitForNextKey(5) == secondKeyLabel, "the first attempt has failed")
+}
+
+func TestWithheldApprovalFindsSharesStored(t *testing.T) {
+	t.Parallel()
+	w := startScenario(t, 1, setKeyEpochs)
+	w.coalition.members = newSet(4)
+	var complete protocol.Amendment
+	// Operator 4 sends nothing that has the complete key, until the last round that can adopt it.
+	w.filterLink = func(sender, _ int, message machine.Message) bool {
+		approvals, _ := message.(replica.Approvals)
+		if len(approvals.Amendment.Approvals) == operatorCount {
+			complete = approvals.Amendment
+		}
+		return sender != 4 || !approvals.Amendment.IsKeyAmendment()
+	}
+	w.waitUntil("a complete key", time.Minute, func() bool { return complete.IsKeyAmendment() })
+	w.coalition.isSilent = true
+	w.runUntil(w.getCutoff(complete.ExpiryRound-1)+roundDuration/4, nil)
+	w.applyToNodes(w.getHonest(), (*node).crash)
+	w.applyToNodes(w.getHonest(), (*node).start)
+	w.runFor(roundDuration / 2)
+	w.expect(w.getNextKeyLabel() == 0, "the key is adopted without the withheld approval")
+	w.coalition.deliver(w.getNode(4), w.getHonest(), 0, replica.Approvals{Amendment: complete})
+	firstLabel := w.waitForNextKey(2)
+	w.expect(firstLabel == complete.ExpiryRound+protocol.KeyDelay, "label %d, expected that of the withheld key", firstLabel)
+	w.runUntil(w.getCutoff(firstLabel-1)+time.Second, nil)
+	w.expectReceiptPublished(1)
+}
+
+func TestOverdueRoundsUseTheirOwnKeyAndRoster(t *testing.T) {
+	t.Parallel()
+	w := startScenario(t, 1, setKeyEpochs)
+	firstLabel := w.waitForNextKey(5)
+	id := w.submitForReceipt(1)
+	w.applyToNodes(allOperators, (*node).crash)
+	w.runUntil(w.getCutoff(firstLabel+protocol.MinEpochRoundCount), nil)
+	w.applyToNodes(allOperators, (*node).start)
+	w.waitForPublication(allOperators, firstLabel+protocol.MinEpochRoundCount)
+	w.expect(w.checker.publishedIn[id] == id.Label, "the submission is in round %d", w.checker.publishedIn[id])
+	for _, header := range w.checker.headers {
+		w.expect((header.KeyID == w.network.ID) == (header.Round < firstLabel), "round %d has key %s", header.Round, header.KeyID)
+	}
+	w.runFor(roundDuration)
+	w.expectReceiptPublished(2)
+	w.waitForNextKey(2 * rotation.AttemptRoundCount)
+}
+
+func TestPreviousKeyLabelIsNeitherCoverNorInput(t *testing.T) {
+	t.Parallel()
+	w := startScenario(t, 1, setKeyEpochs, func(network *protocol.Network) { network.MinRoundSize = 3 })
+	w.runUntil(w.getCutoff(secondKeyLabel-1)-2*time.Second, nil)
+	leftovers := w.newSubmissionIDs(secondKeyLabel-1, 2)
+	w.getNode(1).submit(leftovers...)
+	w.runFor(4 * time.Second)
+	w.getNode(2).submit(w.newSubmissionIDs(secondKeyLabel-1, 3)...)
+	w.getNode(3).submit(w.newSubmissionIDs(secondKeyLabel, 2)...)
+	w.runFor(4 * time.Second)
+	w.expect(len(w.checker.receipts) == 0, "%d receipts with two submissions under the new key", len(w.checker.receipts))
+	w.getNode(3).submit(w.newSubmissionID(secondKeyLabel))
+	w.waitForPublication(allOperators, secondKeyLabel+1)
+	w.expect(len(w.checker.receipts) == 3 && len(w.checker.publishedIn) == 3 && w.checker.publishedIn[leftovers[0]] == 0,
+		"%d receipts and %d outputs, expected the 3 under the new key", len(w.checker.receipts), len(w.checker.publishedIn))
+}
+
+// startSecondEpoch returns a network whose scheduled rotation is far away, after the first round of its second key.
+func startSecondEpoch(t *testing.T) *world {
+	w := startScenario(t, 1, setKeyEpochs)
+	w.waitForNextKey(5)
+	w.network.KeyEpochDuration = protocol.DefaultKeyEpochDuration
+	w.waitForPublication(allOperators, secondKeyLabel)
+	return w
+}
+
+func (w *world) replaceDisks(operators machine.OperatorSet) {
+	w.applyToNodes(operators, (*node).crash)
+	w.applyToNodes(operators, (*node).wipeDisk)
+	w.applyToNodes(operators, (*node).start)
+}
+
+func TestLostShareTriggersRotation(t *testing.T) {
+	t.Parallel()
+	w, lost := startSecondEpoch(t), newSet(2, 3, 4, 5)
+	w.replaceDisks(lost)
+	firstLabel := w.waitForNextKey(2 * rotation.AttemptRoundCount)
+	w.runUntil(w.getCutoff(w.getOpenRound())+time.Second, nil)
+	w.expectReceiptPublished(2)
+	for _, peer := range w.getNode(1).getStatus().Peers {
+		w.expect(lost.Contains(peer.Operator) == (peer.Cause == liveness.CauseNoKeyShare && !peer.IsAvailable), "peer %+v", peer)
+	}
+	w.runUntil(w.getCutoff(firstLabel-1)+roundDuration/2, nil)
+	w.expectReceiptPublished(2)
+	w.expectShufflers(firstLabel, allOperators)
+}
+
+func TestAcceptedLossOfFiveSharesResumesUnderANewKey(t *testing.T) {
+	t.Parallel()
+	w, lost := startSecondEpoch(t), newSet(1, 2, 3, 4, 5)
+	id := w.submitForReceipt(6)
+	acceptLoss := func(operators machine.OperatorSet) {
+		w.applyToNodes(operators, (*node).crash)
+		w.applyToNodes(operators, func(n *node) { n.host.IsLossAccepted = true })
+		w.applyToNodes(operators, (*node).start)
+	}
+	w.checker.rolledBack = lost
+	w.applyToNodes(lost, func(n *node) { clear(n.disk.shares) })
+	w.applyToNodes(newSet(5), (*node).crash)
+	w.applyToNodes(newSet(5), (*node).start)
+	acceptLoss(newSet(1, 2, 3, 4))
+	w.runFor(publicationDeadline / 2)
+	w.expect(len(w.checker.headers) < int(id.Label), "round %d is published with four shares and four consents", id.Label)
+
+	w.checker.isKeyLossAllowed = true
+	acceptLoss(newSet(5))
+	w.waitForPublication(allOperators, id.Label+1)
+	w.expect(w.checker.publishedIn[id] == 0 && w.checker.headers[id.Label].IsKeyLost, "the submission has not expired")
+	firstLabel := w.waitForNextKey(4 * rotation.AttemptRoundCount)
+	w.waitForPublication(allOperators, firstLabel-1)
+	w.runFor(2 * time.Second)
+	w.expectReceiptPublished(1)
+	w.expectShufflers(firstLabel, allOperators)
+}
+
+func TestMarkerStartsRotationInAnExistingNetwork(t *testing.T) {
+	t.Parallel()
+	w := startScenario(t, 1, func(network *protocol.Network) { network.ID = protocol.Hash{1} })
+	w.waitForPublication(allOperators, 8)
+	w.expect(w.checker.headers[7].HeaderKeys == protocol.HeaderKeys{}, "the header has keys without the marker")
+	for _, n := range w.listNodes(firstLeaders | newSet(1)) {
+		n.process.scheduleStep(0, func() {
+			w.expect(n.process.replica.ApproveAmendment(protocol.KeyEpochMarker.Amendment()) == nil, "the marker is refused")
+		})
+	}
+	firstLabel := w.waitForNextKey(3 * rotation.AttemptRoundCount)
+	w.runUntil(w.getCutoff(firstLabel-1)+time.Second, nil)
+	w.expectReceiptPublished(1)
+}
