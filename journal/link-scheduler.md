@@ -200,3 +200,13 @@ The peak at the cutoff is the same in both. By the code, an ack after the close 
   `roundByteWeight` keeps spare traffic back. That was not measured, and neither was CUBIC.
 - Public downloads count as delivered when they are admitted, and a peer can acknowledge bytes early. Both can only raise the estimate.
 - Reading the peers' clocks takes 160 small requests a second while the link is in use. Its CPU time was not measured by itself.
+
+## Stolen time
+
+A queue that five peers show was taken to be on the operator's own link. A virtual machine whose host runs others shows the same, since its packets wait for a core.
+At 45% stolen, the delay was 20 to 150 ms, and four low delivery rates replaced the initial capacity: 125 MB/s became 15 within 0.4 s. Recovery needs samples without delay, and took 4 s in one
+run and 26 s in another. Senders also cut their rate to such a receiver, down to a 32nd.
+
+We considered requiring a backlog before the capacity may fall, and the minimum delay of several samples in place of the peak. A suspended core produces both signs, so
+we read the kernel's count of stolen time instead, and peers report theirs. A machine without stolen time behaves exactly as before, so the recorded traces still apply. A link that
+really is throttled on a busy host shows only through loss beyond the stolen fraction. [slow-workers.md](slow-workers.md) has the rounds.

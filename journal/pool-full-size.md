@@ -123,3 +123,9 @@ The others moved 100 to 650. We infer that the generators' downloads caused that
 A hop's first column takes 1.2 s, and a slow worker's hop three times as long as its arithmetic explains. Is that the link scheduler, the exchange, or
 background work that the nice values fail to hold back? And why does combining take 2.3 s for 0.6 s of arithmetic? On one machine all nine operators share the cores, which hides each
 of these. Nine operators with two 8-core workers and 3,000,000 rows give each worker the rows of R4, on half the machines.
+
+The answer is in [slow-workers.md](slow-workers.md), with the changes that followed.
+
+## The fourth question
+
+Do those changes bring R4 to its goals, on hosts that steal time, and what does each phase take now? Only 36 machines have R4's tail, so this needs R4, with eight machines for single requests.

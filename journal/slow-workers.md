@@ -1,0 +1,31 @@
+# Why one slow worker slowed every round
+
+## Problem
+
+On R4, one machine in ten loses 20% to 70% of its CPU time to its host, for 10 to 30 s at a time. A round of 6,000,000 rows then took 49 s, where its healthy
+hops and phases added up to about 34 s. We logged each column, each task and each sample of the link scheduler on nine operators with two 8-core workers. Those hosts were
+about 1.4 times as slow as the earlier ones, and two workers could not take the burst in time, so the totals (64 and 87 s for 2.5 and 2.7 million rows; 9.9 and 11.3 s for 375,000) compare with nothing.
+
+| Seen | Cause | Change |
+|---|---|---|
+| A worker with 45% stolen sent at 15 to 40 MB/s for 3 s, and another at 17 MB/s for 26 s. That stalled one hop for 19 s. | Its packets waited for the host, which all peers showed as a queue. The controller took the low delivery rate as the capacity. | [Stolen time excuses delay](link-scheduler.md#stolen-time) |
+| The first shuffler needed 15 s for its input list, and its columns left 2.5 s apart. | That list was background work at every operator, also at the one that shuffles it. | Normal priority at the first shuffler |
+| A slow operator's shuffle lagged 7 s behind its input, and its combination took 6 s for 1.2 s of arithmetic. | Nice values weigh threads, and three to five loops have eight each. The urgent task got about half of the machine. | While a shuffle or combination lags behind its input, each low-priority loop has one thread. |
+| The fifth gate opened at 50.2 s, and the last combination began at 57.4 s. | Two operators were exempt from shares, since their processors had been measured during intake. They were among the first six gates, and then made eight shares of 1.3 s in turn. | The exemption is deleted. |
+| In rounds of 375,000, combinations took 0.55 to 1.6 s for 0.1 s of arithmetic, with idle cores. | They waited for extra shares, which are made and sent after the gate. The cores had been idle during the cascade. | A shuffler with idle time prepares all nine shares, and sends them before its gate. |
+| Hashing a finished list took 0.15 to 0.2 s at 187,500 rows a worker. | The 80 chunks that cross a range's end moved 7 MB over the LAN. | Ranges pass on the state of SHA-256. |
+
+Idle shares regulate themselves. A slow operator makes the cascade long, which leaves time for them, and only a slow operator makes them necessary.
+The five fastest operators make nine shares each either way, so a larger fixed number of default sharers would only move that work before the gate.
+
+## Wrong guesses and rejected options
+
+- **Missing pads.** We expected that a slow worker had not finished its pads during intake. None was missing in any first round.
+- **A floor on the link rate** (240 MB/s) did not prevent the stall of 19 s. The lowered capacity also sets the pacing of sockets with a backlog, which the floor did not cover.
+- **Wider nice values** (12 for verifying, 19 for background work) and **nine default sharers** ran only together with that floor. All combinations then began within 0.1 s of the fifth gate, but the
+  slowest still took 1.6 s. Wide nice values would also starve an operator beside other programs, so we did not keep them.
+- **A scheduler with one slot for each core** would be strict, but a task that waits for a peer must give up its slot. Tasks wait in six different places, and a liar could exploit any that we missed.
+- **Ranges by measured speed.** In three earlier rounds, 26 workers averaged over 9% stolen. By eye, about half of them already showed it in the 8 s before the cutoff, and others
+  only once the round loaded their host. New weights also move the rows that intake has already placed. Not built.
+- **A sample sort** for the IDs and outputs took 0.50 to 0.57 s for 6,000,000 keys on eight busy cores, against 0.65 s for the merge sort. Mispredicted comparisons dominate both, so it was not kept.
+  Reading a block of IDs before assigning their rows cut the input set's CPU time from 2.9-3.3 s to 2.4-2.8 s for 2,000,000 rows.
