@@ -19,6 +19,7 @@ Each file in [bugs/](bugs) records one bug: its finder, symptom, cause, fix, cos
 | [flood-quotas](flood-quotas.md) | What malicious operators can make a peer store |
 | [agreement](agreement.md) | Deciding one input set with four faulty operators |
 | [release-rule](release-rule.md) | When it is safe to decrypt |
+| [supermajority](supermajority.md) | Quorums above two thirds, which need no waits for safety |
 | [recovery](recovery.md) | Returning with an old or empty disk |
 | [readiness](readiness.md) | When an operator counts as ready |
 | [operator-structure](operator-structure.md) | Splitting the operator and the link, and peer protocol 4 |

@@ -19,4 +19,6 @@ Each further second adds two to every round with three operators down, and no va
 **Restarts can isolate too.** An independent model reviewer of the release rule found this in the simulation, also for 0.3.0. Three honest operators get seven confirmations with the liars' help, and release at once.
 They then keep restarting behind links of 9 s, so that their decision never arrives, and the other two release after their wait. Real links that slow do not connect, so it would take lossy ones.
 
+**A network can avoid it with more operators.** With [nine of 13](../supermajority.md), step 1 fails: `a` and the liars are no quorum. Both scenarios pass there. The bug stays open for the default.
+
 Expected failures, in `internal/testing/simulation`: `TestIsolatedOperatorAmongLiarsDecryptsNoSecondInputSet`, which isolates the operator for the whole 180 s, and `TestRestartAfterSevenConfirmationsDecryptsNoSecondInputSet`.

@@ -33,4 +33,6 @@ In run 2, M can send H what it sent in run 3. H then publishes both rounds witho
 
 "Cut off" means here that no other honest operator obtains the batch before X acks and crashes. A flood that keeps the fetch from ending within the 750 ms has the same effect. Pushing the batch to the peers would resist that better, but it multiplies the traffic to operators that already lag, so it was not built.
 
+With [nine of 13](../supermajority.md), a receipt has five honest signers, and every quorum includes one. The bug stays open for the default.
+
 Tests, in `internal/testing/simulation`: `TestReceiptIsHonouredIfOnlyHonestSignerMissesBothCloses` was the expected failure and now passes. `TestReceiptIsHonouredIfOnlyHonestSignerIsCutOffAndMissesBothCloses` is the expected failure for run 2. `intake/holders_test.go` tests the rules.

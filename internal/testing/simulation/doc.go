@@ -2,5 +2,5 @@
 // and scenarios in testdata, and the search for the slowest round. See docs/testing.md.
 //
 //	go test ./internal/testing/simulation -run TestSeeds -first-seed 0 -seed-count 100000 -timeout 0
-//	go test ./internal/testing/simulation -run TestSeeds -first-seed 1234 -seed-count 1 -print-events
+//	go test ./internal/testing/simulation -run TestSeeds/^majority -first-seed 1234 -seed-count 1 -print-events
 package simulation

@@ -123,11 +123,18 @@ func TestFourCrashesAddNoReleaseWait(t *testing.T) {
 	}
 }
 
-// With a majority quorum, this delays the seals by the batch timeout.
-func TestMissingClosingTipsDelaySupermajoritySealsByDelta(t *testing.T) {
+// With a majority quorum, missing closing tips delay the seals by the batch timeout. A connected
+// peer that sends nothing delays the seals and the commits by 2Δ each.
+func TestLiarDelaysSupermajorityDecisionByDelta(t *testing.T) {
 	t.Parallel()
-	w := startSupermajorityScenario(t, setLongBatchTimeout)
-	w.coalition.members, w.coalition.namesMissingBatchTo = newSet(9), w.getAllOperators()
-	latency := w.measureDecision(1, 1)
-	w.expect(delta <= latency && latency < 2*delta, "decided %v after the cutoff, expected %v to %v", latency, delta, 2*delta)
+	for name, liar := range map[string]strategy{
+		"missing closing tips": {closingTactics: closingTactics{namesMissingBatchTo: 1<<maxOperatorCount - 1}},
+		"only heartbeats":      {isSilent: true},
+	} {
+		w := startSupermajorityScenario(t, setLongBatchTimeout)
+		w.coalition.members, w.coalition.strategy = newSet(9), liar
+		latency := w.measureDecision(1, 1)
+		t.Logf("%s: decided %v after the cutoff", name, latency)
+		w.expect(delta <= latency && latency < 2*delta, "%s: decided after %v, expected %v to %v", name, latency, delta, 2*delta)
+	}
 }
