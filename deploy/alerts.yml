@@ -98,6 +98,23 @@ groups:
         annotations:
           summary: "{{ $value }} transcripts are still being fetched. Replace no other disk."
 
+      - alert: PetrelArchiveUploadsBehind
+        # The move of an existing archive takes days, but its backlog shrinks.
+        expr: >-
+          petrel_archive_pending_uploads >= petrel_archive_pending_uploads offset 30m
+          and min_over_time(petrel_archive_pending_uploads[30m]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "The bucket is down or too slow: {{ $value }} rounds are waiting."
+
+      - alert: PetrelArchiveCopiesBehind
+        expr: >-
+          petrel_archive_pending_copies >= petrel_archive_pending_copies offset 30m
+          and min_over_time(petrel_archive_pending_copies[30m]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} rounds have only one copy on the workers."
+
       - alert: PetrelDiskRunningOut
         expr: last_over_time(petrel_disk_remaining_seconds[3m]) < 14 * 86400
         for: 30m

@@ -1,8 +1,12 @@
 package operator
 
 import (
+	"bytes"
+	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -34,8 +38,36 @@ func GetAdminURL(directory *operatordir.Directory) (string, error) {
 	return "http://" + string(address), nil
 }
 
+// callAdminListener sends body to the operator that runs in directory, and decodes its JSON reply into result.
+func callAdminListener(
+	ctx context.Context, directory *operatordir.Directory, method, path string, body []byte, result any,
+) error {
+	adminURL, err := GetAdminURL(directory)
+	if err != nil {
+		return err
+	}
+	request, err := http.NewRequestWithContext(ctx, method, adminURL+path, bytes.NewReader(body))
+	if err != nil {
+		return err
+	}
+	// This transport uses no proxy from the environment.
+	response, err := (&http.Transport{DisableKeepAlives: true}).RoundTrip(request)
+	if err != nil {
+		return fmt.Errorf("%w: %w", ErrNotRunning, err)
+	}
+	defer response.Body.Close()
+	if body, err = io.ReadAll(io.LimitReader(response.Body, MaxAmendmentFileSize)); err != nil {
+		return err
+	}
+	if response.StatusCode != http.StatusOK {
+		return fmt.Errorf("the operator refused the request: %.400q", bytes.TrimSpace(body))
+	}
+	return json.Unmarshal(body, result)
+}
+
 func (o *Operator) newAdminHandler() http.Handler {
 	mux := worker.NewAdminMux(promhttp.HandlerFor(o.metrics.registry, promhttp.HandlerOpts{}))
 	mux.HandleFunc("POST "+approvalsPath, o.handleApproval)
+	mux.HandleFunc(archivePath, o.handleArchive)
 	return mux
 }

@@ -1,13 +1,11 @@
 package operator
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
 	"net/http"
 	"slices"
 
@@ -49,27 +47,7 @@ func Approve(ctx context.Context, directory *operatordir.Directory, network *pro
 	if err != nil {
 		return approval, err
 	}
-	adminURL, err := GetAdminURL(directory)
-	if err != nil {
-		return approval, err
-	}
-	request, err := http.NewRequestWithContext(ctx, http.MethodPost, adminURL+approvalsPath, bytes.NewReader(body))
-	if err != nil {
-		return approval, err
-	}
-	// This transport uses no proxy from the environment.
-	response, err := (&http.Transport{DisableKeepAlives: true}).RoundTrip(request)
-	if err != nil {
-		return approval, fmt.Errorf("%w: %w", ErrNotRunning, err)
-	}
-	defer response.Body.Close()
-	if body, err = io.ReadAll(io.LimitReader(response.Body, MaxAmendmentFileSize)); err != nil {
-		return approval, err
-	}
-	if response.StatusCode != http.StatusOK {
-		return approval, fmt.Errorf("the operator refused the approval: %.400q", bytes.TrimSpace(body))
-	}
-	err = json.Unmarshal(body, &approval)
+	err = callAdminListener(ctx, directory, http.MethodPost, approvalsPath, body, &approval)
 	approval.Digest = draft.Digest()
 	return approval, err
 }

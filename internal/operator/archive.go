@@ -26,7 +26,7 @@ func (o *Operator) openArchive(
 	config.IsForked = func() bool { return getStatus().IsHalted }
 	config.Retention = o.options.Directory.Config.Retention.Duration
 	config.ShouldPruneLastCopy = o.options.Directory.Config.ShouldPruneLastCopy
-	config.CheckMirror = o.newMirrorCheck(closers)
+	config.CheckMirror, config.Bucket = o.newMirrorCheck(closers), o.bucket.Load()
 	opened, err := archive.Open(config)
 	if err == nil {
 		closers.add(opened.Close)

@@ -29,6 +29,7 @@ import (
 	"petrel.example/petrel/internal/service/mixer"
 	"petrel.example/petrel/internal/service/replication"
 	"petrel.example/petrel/internal/store"
+	"petrel.example/petrel/internal/worker"
 	"petrel.example/petrel/protocol"
 )
 
@@ -167,6 +168,7 @@ func (n *node) startArchive() (err error) {
 
 	n.archive, err = n.operator.openArchive(n.loop.GetStatus, &n.closers, archive.Config{
 		Storage:          n.storage,
+		PaceUpload:       worker.NewUploadPacer(n.transport.GetScheduler()),
 		WriteInputFiles:  n.inputSets.WriteFiles,
 		LinkCascadeFiles: func(round uint64, path string) (archive.CascadeFiles, error) { return n.mixer.LinkFiles(round, path) },
 		DescribeRound:    n.reporter.describeRound,

@@ -79,6 +79,7 @@ type Operator struct {
 	metrics          *metrics
 	turnSeconds      *prometheus.CounterVec
 	node             atomic.Pointer[node]
+	bucket           atomic.Pointer[archive.Bucket] // Nil if the archive has none.
 	// isAwaitingHandover is set while a successor is past its genesis time, and lacks the proof of the handover.
 	isAwaitingHandover atomic.Bool
 }
@@ -109,7 +110,11 @@ func New(options Options) (_ *Operator, err error) {
 	if o.tls, err = newCertificateLoader(options.Directory, o.logger); err != nil {
 		return nil, err
 	}
+	if err := o.loadBucket(options.Directory); err != nil {
+		return nil, err
+	}
 	o.metrics = newMetrics(o)
+	o.metrics.registry.MustRegister(prometheus.CollectorFunc(o.collectBacklogs))
 	o.turnSeconds = newTurnCounter(o.metrics.registry)
 	return o, nil
 }

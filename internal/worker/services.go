@@ -1,6 +1,7 @@
 package worker
 
 import (
+	"context"
 	"io"
 	"log/slog"
 	"math"
@@ -9,7 +10,9 @@ import (
 	"petrel.example/petrel/internal/crypto/decrypt"
 	"petrel.example/petrel/internal/machine/cascade/job"
 	"petrel.example/petrel/internal/peer/bulk"
+	"petrel.example/petrel/internal/peer/link"
 	"petrel.example/petrel/internal/peer/transport"
+	"petrel.example/petrel/internal/platform/objectstore"
 	"petrel.example/petrel/internal/platform/parallel"
 	"petrel.example/petrel/internal/pool"
 	"petrel.example/petrel/internal/pool/membership"
@@ -30,6 +33,8 @@ type Services struct {
 	Parts  parts.Store
 	Logger *slog.Logger
 
+	// PaceUpload is nil in the coordinator's process, where the archive uploads.
+	PaceUpload objectstore.Pacer
 	// StartIntake is nil in the coordinator's process, where the admission service does that work.
 	StartIntake func(*pool.Layout, *inputrows.Distributor) (stop func())
 
@@ -58,7 +63,8 @@ func (s *Services) Attach(layout *pool.Layout, keyShare *decrypt.KeyShare) (deta
 		MaxCachedRowCount: s.MaxCachedRowCount,
 		Logger:            s.Logger,
 	})
-	s.Parts.Register(layout.Mux)
+	s.Parts.RegisterWorker(layout)
+	parts.RegisterUploader(layout, s.PaceUpload)
 	var fileServer http.Handler = s.Files
 	if s.WrapFileServer != nil {
 		fileServer = s.WrapFileServer(s.Files)
@@ -72,6 +78,16 @@ func (s *Services) Attach(layout *pool.Layout, keyShare *decrypt.KeyShare) (deta
 			s.Logger.Warn("cannot remove the work files of a layout", "error", err)
 		}
 	}, nil
+}
+
+// NewUploadPacer returns a pacer that gives uploads to a bucket the priority of public downloads.
+func NewUploadPacer(scheduler *link.Scheduler) objectstore.Pacer {
+	return func(ctx context.Context, data []byte) error {
+		flow := link.Flow{Scheduler: scheduler, Peer: link.Public, Class: link.Spare}
+		size, err := flow.Write(ctx, io.Discard, data)
+		scheduler.CountPublicBytes(size)
+		return err
+	}
 }
 
 // GetCapacity returns that of this process.

@@ -68,7 +68,7 @@ func startSession(directory *operatordir.WorkerDirectory, setup membership.Setup
 		peers.Close()
 		return nil, err
 	}
-	s.services.StartIntake = s.intake.attachLayout
+	s.services.StartIntake, s.services.PaceUpload = s.intake.attachLayout, NewUploadPacer(peers.GetScheduler())
 	peers.Handle(bulk.Pattern, s.services.Server)
 	peers.Start()
 	return s, nil

@@ -19,6 +19,9 @@ func newComputeLocks() *fairLock {
 	return &fairLock{fairness.NewSemaphore((coreCount+1)/2, 2*coreCount)}
 }
 
+// newStorageLocks is for work that mostly waits for a remote store.
+func newStorageLocks() *fairLock { return &fairLock{fairness.NewSemaphore(8, 32)} }
+
 // newClientLocks returns one lock for each client.
 func newClientLocks() *fairLock { return &fairLock{fairness.NewSemaphore(1, math.MaxInt64)} }
 

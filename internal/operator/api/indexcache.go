@@ -4,13 +4,16 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"sync"
 
 	"golang.org/x/time/rate"
 
+	"petrel.example/petrel/client/wire"
 	"petrel.example/petrel/internal/roundrecord"
+	"petrel.example/petrel/internal/service/archive"
 	"petrel.example/petrel/protocol"
 )
 
@@ -25,17 +28,26 @@ const (
 )
 
 // indexCache proves membership in published rounds, in parallel. It builds each large round's index
-// once and has the backend store it. It builds one index at a time, for which no lookup in another
-// round waits. Both locks serve clients in round-robin order.
+// once and has the backend store it. It builds one recent and one old index at a time, for which no lookup in another
+// round waits. All locks serve clients in round-robin order.
 type indexCache struct {
-	backend      Backend
-	proofLocks   *fairLock
-	buildLock    *fairLock
-	buildLimiter *rate.Limiter
+	backend Backend
+	// oldLocks is for the rounds that may be in a bucket, which can be slow.
+	recentLocks, oldLocks indexLocks
+	buildLimiter          *rate.Limiter
 
 	mutex    sync.RWMutex
 	entries  map[uint64]*indexEntry
 	freeSize int
+}
+
+type indexLocks struct{ proofs, build *fairLock }
+
+func (c *indexCache) selectLocks(round uint64) indexLocks {
+	if round+archive.LocalRoundCount <= c.backend.GetLatestRound() {
+		return c.oldLocks
+	}
+	return c.recentLocks
 }
 
 // indexEntry is immutable, and holds no file descriptor.
@@ -51,8 +63,8 @@ func (e *indexEntry) estimateSize() int { return 2048 + len(e.nodes) }
 func newIndexCache(backend Backend, capacity int) *indexCache {
 	return &indexCache{
 		backend:      backend,
-		proofLocks:   newComputeLocks(),
-		buildLock:    newFairLock(),
+		recentLocks:  indexLocks{newComputeLocks(), newFairLock()},
+		oldLocks:     indexLocks{newStorageLocks(), newFairLock()},
 		buildLimiter: rate.NewLimiter(indexedInputsPerSecond, indexedInputsPerSecond),
 		entries:      map[uint64]*indexEntry{},
 		freeSize:     capacity,
@@ -68,7 +80,8 @@ type membership struct {
 // proveMembership proves that id is, or is not, an input of the published round.
 func (c *indexCache) proveMembership(ctx context.Context, round uint64, id protocol.SubmissionID) (membership, error) {
 	var entry *indexEntry
-	result, err := runLocked(ctx, c.proofLocks, func() (_ membership, err error) {
+	locks := c.selectLocks(round).proofs
+	result, err := runLocked(ctx, locks, func() (_ membership, err error) {
 		if entry, err = c.loadEntry(round); err != nil {
 			return membership{}, err
 		}
@@ -77,11 +90,14 @@ func (c *indexCache) proveMembership(ctx context.Context, round uint64, id proto
 	if err == nil || entry == nil {
 		return result, err
 	}
+	if errors.Is(err, archive.ErrUnreachable) {
+		return membership{}, wire.NewProblem(wire.CodeRecovering, "round %d: %v", round, archive.ErrUnreachable)
+	}
 	// The index is missing or damaged, or the input IDs are.
 	if entry, err = c.rebuildEntry(ctx, entry); err != nil {
 		return membership{}, err
 	}
-	return runLocked(ctx, c.proofLocks, func() (membership, error) { return c.readProof(entry, id) })
+	return runLocked(ctx, locks, func() (membership, error) { return c.readProof(entry, id) })
 }
 
 func (c *indexCache) readProof(entry *indexEntry, id protocol.SubmissionID) (membership, error) {
@@ -117,7 +133,7 @@ func (c *indexCache) loadEntry(round uint64) (*indexEntry, error) {
 
 // rebuildEntry returns the successor of failed. All lookups that fail with one entry share one build.
 func (c *indexCache) rebuildEntry(ctx context.Context, failed *indexEntry) (*indexEntry, error) {
-	return runLocked(ctx, c.buildLock, func() (*indexEntry, error) {
+	return runLocked(ctx, c.selectLocks(failed.header.Round).build, func() (*indexEntry, error) {
 		header := failed.header
 		if current := c.findEntry(header.Round); current != nil && current != failed && current.isBuilt {
 			return current, nil

@@ -35,6 +35,7 @@ type Config struct {
 	TrustedProxies      []AddressRange `toml:"trusted_proxies" comment:"Reverse proxies on other hosts whose X-Forwarded-For names the client, such as ['10.0.0.0/24'].\nOne on loopback is always trusted."`
 	EndpointRanges      []AddressRange `toml:"endpoint_ranges,omitempty" comment:"The only addresses at which other operators' workers are dialled, such as ['10.8.0.0/16']."`
 	Retention           Retention      `toml:"retention" comment:"How long to keep transcripts, such as '720h'. '0s' keeps them all.\nHeaders, input IDs and outputs are always kept."`
+	Archive             string         `toml:"archive,omitempty" comment:"s3://BUCKET/PREFIX, or a directory, that takes all but the latest rounds. See docs/disks.md."`
 	Mirror              string         `toml:"mirror,omitempty" comment:"URL or directory of a mirror. A transcript is pruned only once that has it.\nWithout a mirror, an operator that keeps all transcripts must have it."`
 	ShouldPruneLastCopy bool           `toml:"prune_last_copy,omitempty" comment:"true prunes without either check. Rounds can then become unverifiable for good."`
 	LogLevel            slog.Level     `toml:"log_level" comment:"DEBUG, INFO, WARN or ERROR."`

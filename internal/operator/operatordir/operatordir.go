@@ -46,9 +46,9 @@ type Directory struct {
 // It erases the temporary copies of keys that killed commands have left.
 func Open(path string) (*Directory, error) { return OpenWithKey(path, nil) }
 
-// OpenWithKey is Open with identityKey, unless that is nil, in place of the key in the directory.
-func OpenWithKey(path string, identityKey ed25519.PrivateKey) (*Directory, error) {
-	d := &Directory{Path: path, IdentityKey: identityKey}
+// OpenConfig is Open without the identity key, which may need a passphrase.
+func OpenConfig(path string) (*Directory, error) {
+	d := &Directory{Path: path}
 	text, err := textfile.ReadFile(d.GetPath(ConfigName), maxFileSize)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, fmt.Errorf("%w; create an operator directory with \"petrel operator init\"", err)
@@ -58,6 +58,16 @@ func OpenWithKey(path string, identityKey ed25519.PrivateKey) (*Directory, error
 	if d.Config, err = parseConfig(text); err != nil {
 		return nil, fmt.Errorf("%s: %w", d.GetPath(ConfigName), err)
 	}
+	return d, nil
+}
+
+// OpenWithKey is Open with identityKey, unless that is nil, in place of the key in the directory.
+func OpenWithKey(path string, identityKey ed25519.PrivateKey) (*Directory, error) {
+	d, err := OpenConfig(path)
+	if err != nil {
+		return nil, err
+	}
+	d.IdentityKey = identityKey
 	// A read-only directory must still open. The erasure of share.key reports what remains.
 	_ = keyfile.EraseLeftovers(d.GetPath(IdentityKeyName), d.GetPath(ShareKeyName))
 	if identityKey != nil {

@@ -86,7 +86,7 @@ func (b *bucket) Put(ctx context.Context, key string, content *io.SectionReader,
 	_, err := b.client.PutObject(ctx, b.name, b.getObjectName(key), io.NewSectionReader(content, 0, size), size,
 		minio.PutObjectOptions{
 			ContentType: headers.ContentType, CacheControl: headers.CacheControl,
-			SendContentMd5: true, DisableMultipart: true, DisableContentSha256: true,
+			SendContentMd5: true, DisableMultipart: true, DisableContentSha256: true, Progress: newProgressReader(ctx),
 		})
 	return b.wrapError("put", key, err)
 }

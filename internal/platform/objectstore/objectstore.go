@@ -28,6 +28,12 @@ type Store interface {
 	String() string
 }
 
+// VariableNames lists the variables that Open reads for a bucket.
+var VariableNames = []string{
+	"AWS_ENDPOINT_URL", "AWS_ENDPOINT_URL_S3", "AWS_REGION", "AWS_DEFAULT_REGION",
+	"AWS_ACCESS_KEY_ID", "AWS_SECRET_ACCESS_KEY", "AWS_SESSION_TOKEN",
+}
+
 // ToEnd is the length that makes Store.Open read the rest of an object.
 const ToEnd = -1
 

@@ -1,6 +1,7 @@
 // Package archive keeps published rounds and evidence on disk. It runs the jobs
 // of package publish, checks every byte that it serves, and reports whatever is
-// missing or damaged to its Repairer. It does no network I/O itself.
+// missing or damaged to its Repairer. It never contacts a peer itself.
+// With a Bucket, only the record of an old round stays in the data directory.
 //
 // The package owns these entries of the data directory:
 //
@@ -24,12 +25,14 @@ import (
 	"path/filepath"
 	"strconv"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"petrel.example/petrel/client/wire"
 	"petrel.example/petrel/internal/machine"
 	"petrel.example/petrel/internal/machine/publish"
 	"petrel.example/petrel/internal/platform/durable"
+	"petrel.example/petrel/internal/platform/objectstore"
 	"petrel.example/petrel/internal/roundrecord"
 	"petrel.example/petrel/protocol"
 )
@@ -63,6 +66,9 @@ type Config struct {
 	Network   *protocol.Network
 	Signer    roundrecord.Signer
 	Storage   Storage
+	// Bucket is optional, and takes all but the latest rounds. PaceUpload, also optional, admits the bytes sent to it.
+	Bucket     *Bucket
+	PaceUpload objectstore.Pacer
 	// PublishedRound is the last round that the publish machine has recorded as published.
 	PublishedRound uint64
 	// IsPruningOnly means that the archive gets no jobs, and so stays at PublishedRound while the network continues.
@@ -108,7 +114,13 @@ type Archive struct {
 	cancel   context.CancelFunc
 	workers  sync.WaitGroup
 
+	bucket atomic.Pointer[Bucket]
+	// uploads waits for the bucket, and copies for a second copy in the Storage.
+	uploads, copies *backlog
+
 	chunkHashes chunkHashCache
+	// objectChunkHashes is for the files in the bucket, which can be slow.
+	objectChunkHashes chunkHashCache
 	// recentChunkHashes is for the files that a round or a lagging peer waits for. Downloads
 	// of older files neither delay nor evict them.
 	recentChunkHashes chunkHashCache
@@ -130,10 +142,10 @@ type Archive struct {
 	growth      growthEstimate
 	// missingRounds holds the published rounds whose transcript is missing or damaged.
 	// The rounds up to unscannedRound have not been looked at yet, and count as missing.
-	missingRounds  map[uint64]bool
+	missingRounds  RoundSet
 	unscannedRound uint64
 	// unreachableRounds count as missing too, but need no repair.
-	unreachableRounds map[uint64]bool
+	unreachableRounds RoundSet
 	contents          *Contents // Nil after a change of what it derives from.
 	// firstRetainedRound starts at loadFirstRetainedRound. The first scan lowers it to the oldest stored transcript.
 	firstRetainedRound uint64
@@ -146,16 +158,17 @@ type Archive struct {
 // Open returns the archive in config.Directory. Its first call must be StartScans.
 func Open(config Config) (*Archive, error) {
 	a := &Archive{
-		config:            config,
-		lastJobDone:       make(chan struct{}),
-		latestRound:       config.PublishedRound,
-		advanced:          make(chan struct{}),
-		loggedAt:          make(map[string]time.Time),
-		missingRounds:     make(map[uint64]bool),
-		unreachableRounds: make(map[uint64]bool),
-		unscannedRound:    config.PublishedRound,
-		prunableBytes:     make(map[uint64]int64),
+		config:         config,
+		lastJobDone:    make(chan struct{}),
+		latestRound:    config.PublishedRound,
+		advanced:       make(chan struct{}),
+		loggedAt:       make(map[string]time.Time),
+		uploads:        newBacklog(),
+		copies:         newBacklog(),
+		unscannedRound: config.PublishedRound,
+		prunableBytes:  make(map[uint64]int64),
 	}
+	a.bucket.Store(config.Bucket)
 	a.firstRetainedRound = a.loadFirstRetainedRound()
 	close(a.lastJobDone)
 	if err := os.RemoveAll(a.getPath(incomingName)); err != nil {
@@ -183,6 +196,8 @@ func (a *Archive) StartScans(repairer Repairer) {
 	a.repairer = repairer
 	a.workers.Go(a.scanRounds)
 	a.workers.Go(a.scrubRounds)
+	a.workers.Go(func() { a.runBacklog(a.uploads, "cannot move a round to the bucket yet", a.uploadRound) })
+	a.workers.Go(func() { a.runBacklog(a.copies, "cannot make a second copy of a round yet", a.copyRound) })
 }
 
 // Close cancels all jobs and background work and waits for them. Published

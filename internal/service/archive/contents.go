@@ -1,9 +1,6 @@
 package archive
 
-import (
-	"maps"
-	"slices"
-)
+import "slices"
 
 // Contents says which published rounds are complete in an Archive. It is immutable.
 type Contents struct {
@@ -12,8 +9,8 @@ type Contents struct {
 	FirstRetainedRound uint64
 	// The rounds up to UnscannedRound have not been looked at yet, and count as missing.
 	UnscannedRound uint64
-	// MissingRounds lists the rounds with a missing, damaged or unreachable file, in ascending order.
-	MissingRounds []uint64
+	// MissingRounds has the rounds with a missing, damaged or unreachable file.
+	MissingRounds RoundSet
 	// IsPermanent means that the archive has no retention.
 	IsPermanent bool
 }
@@ -23,11 +20,13 @@ func (a *Archive) GetContents() *Contents {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	if a.contents == nil {
-		missingRounds := maps.Clone(a.missingRounds)
-		maps.Copy(missingRounds, a.unreachableRounds)
+		missingRounds := slices.Clone(a.missingRounds)
+		for _, rounds := range a.unreachableRounds {
+			missingRounds = missingRounds.Add(rounds)
+		}
 		a.contents = &Contents{
 			a.latestRound, a.firstRetainedRound, a.unscannedRound,
-			slices.Sorted(maps.Keys(missingRounds)), a.config.Retention == 0,
+			missingRounds, a.config.Retention == 0,
 		}
 	}
 	return a.contents
@@ -35,25 +34,20 @@ func (a *Archive) GetContents() *Contents {
 
 // setMissing records whether the transcript of a published round is missing or damaged.
 func (a *Archive) setMissing(round uint64, isMissing bool) {
-	a.setFlag(a.missingRounds, round, isMissing)
+	a.setFlag(&a.missingRounds, round, isMissing)
 }
 
 // setFlag adds round to a set from which the contents derive, or removes it.
-func (a *Archive) setFlag(rounds map[uint64]bool, round uint64, isSet bool) {
+func (a *Archive) setFlag(rounds *RoundSet, round uint64, isSet bool) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	if rounds[round] == isSet {
-		return
-	}
-	if a.contents = nil; isSet {
-		rounds[round] = true
-	} else {
-		delete(rounds, round)
+	if hasChanged := setMembership(rounds, round, isSet); hasChanged {
+		a.contents = nil
 	}
 }
 
 func (a *Archive) isUnreachable(round uint64) bool {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	return a.unreachableRounds[round]
+	return HasRound(a.unreachableRounds, round)
 }

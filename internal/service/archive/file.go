@@ -116,11 +116,13 @@ func openLocalFile(path string) (StoredFile, error) {
 	return localFile{file}, nil
 }
 
-// HashChunks uses one core, so that it does not delay a round.
-func (f localFile) HashChunks() (size int64, chunkHashes []byte, err error) {
+func (f localFile) HashChunks() (size int64, chunkHashes []byte, err error) { return hashChunks(f) }
+
+// hashChunks uses one core, so that it does not delay a round.
+func hashChunks(file io.ReaderAt) (size int64, chunkHashes []byte, err error) {
 	buffer := make([]byte, contenthash.ChunkSize)
 	for {
-		count, err := f.ReadAt(buffer, size)
+		count, err := file.ReadAt(buffer, size)
 		if count > 0 {
 			chunkHash := sha256.Sum256(buffer[:count])
 			chunkHashes, size = append(chunkHashes, chunkHash[:]...), size+int64(count)
@@ -180,6 +182,13 @@ func (c *chunkHashCache) loadHashes(file StoredFile, entry protocol.ManifestEntr
 	if chunkHashes, isFound := c.findHashes(entry.Hash); isFound {
 		return chunkHashes, nil
 	}
+	if object, isObject := file.(*objectFile); isObject {
+		if chunkHashes, err := object.loadChunkHashes(entry); err != nil {
+			return nil, err
+		} else if chunkHashes != nil {
+			return c.addHashes(entry.Hash, chunkHashes), nil
+		}
+	}
 	c.hashingMutex.Lock()
 	defer c.hashingMutex.Unlock()
 	if chunkHashes, isFound := c.findHashes(entry.Hash); isFound {
@@ -189,11 +198,15 @@ func (c *chunkHashCache) loadHashes(file StoredFile, entry protocol.ManifestEntr
 	if err != nil {
 		return nil, err
 	}
+	return c.addHashes(entry.Hash, chunkHashes), nil
+}
+
+func (c *chunkHashCache) addHashes(hash protocol.Hash, chunkHashes []byte) []byte {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.hashes == nil || len(c.hashes) == maxCachedFiles {
 		c.hashes = make(map[protocol.Hash][]byte)
 	}
-	c.hashes[entry.Hash] = chunkHashes
-	return chunkHashes, nil
+	c.hashes[hash] = chunkHashes
+	return chunkHashes
 }

@@ -14,6 +14,9 @@ type growthEstimate [144]struct {
 	externalBytes         int64 // The part of totalBytes that the Storage holds.
 }
 
+// uploadedRoundSize is an estimate of the directory and the record of a round that is in the bucket.
+const uploadedRoundSize = 16 << 10
+
 // recordGrowth adds a round of which the Storage holds externalBytes.
 func (a *Archive) recordGrowth(stored *record, externalBytes int64) {
 	const blockSize = 4096 // An estimate of what the file system adds to each file.
@@ -35,6 +38,7 @@ func (a *Archive) recordGrowth(stored *record, externalBytes int64) {
 // EstimateDaysLeft returns when rounds of the recent mean size use up freeBytes or the Storage,
 // given the retention. It returns false before the first transcript is stored.
 func (a *Archive) EstimateDaysLeft(freeBytes uint64) (days float64, isKnown bool) {
+	bucket, uploads := a.GetUploadStatus()
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	var sampleCount, totalBytes, listBytes, externalBytes float64
@@ -51,12 +55,17 @@ func (a *Archive) EstimateDaysLeft(freeBytes uint64) (days float64, isKnown bool
 	}
 	capacity := float64(freeBytes) // The size of the transcripts that still fit.
 	if storageBytes, isKnown := a.config.Storage.GetFreeBytes(); isKnown && externalBytes > 0 {
-		capacity = totalBytes * min(capacity/(totalBytes-externalBytes), float64(storageBytes)/externalBytes)
+		storedBytes := externalBytes * float64(a.config.Storage.GetCopyCount())
+		capacity = totalBytes * min(capacity/(totalBytes-externalBytes), float64(storageBytes)/storedBytes)
 	}
 	roundCount := a.countRoundsUntilFull(capacity, totalBytes/sampleCount, listBytes/sampleCount)
 	// While traffic grows, the present net growth is the more cautious figure.
 	if netBytes := totalBytes/sampleCount - a.getMeanPrunedBytes(); a.latestRound > a.countRetainedRounds() && netBytes > 0 {
 		roundCount = min(roundCount, capacity/netBytes)
+	}
+	// While uploads keep up, only records accumulate.
+	if bucket != nil && uploads.Err == nil && uploads.RoundCount <= LocalRoundCount && roundCount > LocalRoundCount {
+		roundCount = float64(freeBytes) / uploadedRoundSize
 	}
 	return roundCount * float64(a.config.Network.RoundDuration) / float64(24*time.Hour), true
 }

@@ -44,12 +44,14 @@ type sizedStorage struct {
 
 func (s sizedStorage) GetFreeBytes() (uint64, bool) { return s.freeBytes, s.freeBytes > 0 }
 
+func (sizedStorage) GetCopyCount() int { return 2 }
+
 func TestEstimateFollowsTheDiskThatFillsFirst(t *testing.T) {
 	const localSize, externalSize = 1 << 30, 9 << 30
 	network := new(protocol.Network)
 	network.RoundDuration = 24 * time.Hour
 	for _, test := range []struct{ localRoundCount, externalRoundCount uint64 }{{20, 50}, {50, 20}} {
-		storage := sizedStorage{freeBytes: test.externalRoundCount * externalSize}
+		storage := sizedStorage{freeBytes: test.externalRoundCount * 2 * externalSize}
 		a := cryptotest.Must(Open(Config{Storage: storage, Directory: t.TempDir(), Network: network, PublishedRound: 1}))
 		stored := newRecord(protocol.Header{Round: 1})
 		stored.Files = []protocol.ManifestEntry{{Name: "local", Size: localSize}, {Name: "external", Size: externalSize}}

@@ -16,10 +16,11 @@ func (a *Archive) OpenUncheckedInputIDs(round uint64) (StoredFile, error) {
 
 // OpenInputIndex opens what StoreInputIndex has stored, which may be damaged.
 func (a *Archive) OpenInputIndex(round uint64) (StoredFile, error) {
-	return openLocalFile(a.getFilePath(round, InputIndexName))
+	return a.openStoredFile(round, InputIndexName)
 }
 
 // StoreInputIndex replaces the index of a published round, without a sync.
 func (a *Archive) StoreInputIndex(round uint64, nodes []byte) error {
+	defer a.queueUpload(round)
 	return durable.WriteUnsynced(a.getFilePath(round, InputIndexName), nodes, fileMode)
 }

@@ -124,7 +124,7 @@ func (a *Archive) serveRound(stored *record) {
 	}
 	a.mutex.Lock()
 	if a.latestRound, a.contents = round, nil; !hasTranscript {
-		a.missingRounds[round] = true
+		setMembership(&a.missingRounds, round, true)
 	}
 	close(a.advanced)
 	a.advanced = make(chan struct{})
@@ -133,8 +133,12 @@ func (a *Archive) serveRound(stored *record) {
 	if hasTranscript {
 		_, externalBytes, _ := a.listExternalFiles(round, stored.Files) // The scan reports an error.
 		a.recordGrowth(stored, externalBytes)
+		if externalBytes > 0 {
+			a.copies.addRound(round)
+		}
 	} else {
 		a.repairer.QueueRound(round)
 	}
+	a.queueUpload(round - min(round, LocalRoundCount))
 	a.config.ReportRound(&stored.Round)
 }

@@ -135,18 +135,23 @@ func (a *Archive) OpenStoredFile(round uint64, name string) (*File, error) {
 }
 
 func (a *Archive) openListedFile(stored *record, name string) (*File, error) {
-	round := stored.Round.Round
 	entry, isFound := stored.findFile(name)
 	if !isFound {
-		return nil, a.requestRepair(round)
+		return nil, a.requestRepair(stored.Round.Round)
 	}
-	cache := &a.chunkHashes
-	if round+recentRoundCount > a.GetLatestRound() {
-		cache = &a.recentChunkHashes
-	}
-	file, err := a.openStoredFile(round, name)
+	return a.openCheckedFile(stored.Round.Round, entry)
+}
+
+func (a *Archive) openCheckedFile(round uint64, entry protocol.ManifestEntry) (*File, error) {
+	file, err := a.openStoredFile(round, entry.Name)
 	if err != nil {
 		return nil, a.handleReadError(round, err)
+	}
+	cache := &a.chunkHashes
+	if _, isObject := file.(*objectFile); isObject {
+		cache = &a.objectChunkHashes
+	} else if round+recentRoundCount > a.GetLatestRound() {
+		cache = &a.recentChunkHashes
 	}
 	return cache.checkReads(file, entry, func(err error) error { return a.handleReadError(round, err) })
 }

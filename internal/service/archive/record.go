@@ -54,6 +54,10 @@ type record struct {
 	TranscriptVersion int `json:"transcript_version,omitempty"`
 	// IsEndorsed means that this operator wrote the transcript before the round was published.
 	IsEndorsed bool `json:"is_endorsed,omitempty"`
+	// Bucket, once it is set, has each of Files that the round's directory lacks. The Storage then has none.
+	Bucket string `json:"bucket,omitempty"`
+	// HasUnusedObjects means that Bucket may have files that Files no longer lists.
+	HasUnusedObjects bool `json:"has_unused_objects,omitempty"`
 
 	// unsyncedPaths are the files of addFile that the next write of the record syncs.
 	unsyncedPaths []string

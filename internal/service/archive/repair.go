@@ -32,6 +32,8 @@ type Repairer interface {
 	MayPeersHold(round uint64) bool
 	// CheckFreeSpace returns nil if a download of a transcript of size bytes leaves room for new rounds.
 	CheckFreeSpace(size int64) error
+	// WaitUntilIdle delays background work while a round is in progress.
+	WaitUntilIdle()
 	// FetchHeader returns the header of round, with its certificate verified.
 	FetchHeader(round uint64) (protocol.SignedHeader, error)
 	// FetchFile calls install with the path of a synced, unchecked copy of a file, until one call
@@ -70,6 +72,9 @@ func (a *Archive) RepairLists(round uint64) (isRetained bool, err error) {
 	if err != nil {
 		return false, err
 	}
+	if a.adoptFromBucket(stored) {
+		return false, nil
+	}
 	for _, list := range getLists(stored.Round.Header) {
 		if isIntact, err := a.isIntact(stored, list.name); err != nil {
 			return false, err
@@ -90,6 +95,23 @@ func (a *Archive) RepairLists(round uint64) (isRetained bool, err error) {
 		return false, a.pruneTranscript(round)
 	}
 	return true, nil
+}
+
+// adoptFromBucket reports whether the bucket has completed a round whose files are nowhere else.
+func (a *Archive) adoptFromBucket(stored *record) (isComplete bool) {
+	bucket, round := a.bucket.Load(), stored.Round.Round
+	if bucket == nil || a.findBucket(stored) != nil || stored.Bucket == "" && stored.hasFile(protocol.ManifestFile) {
+		return false
+	} else if stored.Bucket == "" && stored.hasLists() && a.isExpired(round) {
+		return false
+	} else if a.adoptUploadedRound(bucket, stored.Round.SignedHeader) != nil {
+		return false
+	}
+	adopted, err := a.readRecord(round)
+	if isComplete = err == nil && a.isComplete(adopted); isComplete {
+		a.setMissing(round, false)
+	}
+	return isComplete
 }
 
 // restoreRecord replaces the record of round with one that has a peer's header and no files.
@@ -123,33 +145,44 @@ func (a *Archive) restoreFile(round uint64, entry protocol.ManifestEntry, check 
 	})
 }
 
+// checkList closes file, and returns its entry if it has the Merkle root of list.
+func checkList(header protocol.Header, list list, file StoredFile) (protocol.ManifestEntry, error) {
+	defer file.Close()
+	entry := newListEntry(header, list)
+	reader := io.NewSectionReader(file, 0, entry.Size)
+	if root, err := roundrecord.ReadRoot(reader, list.recordSize, header.InputCount); err != nil {
+		return entry, err
+	} else if root != list.root {
+		return entry, fmt.Errorf("root %s, expected %s", root, list.root)
+	}
+	size, chunkHashes, err := file.HashChunks()
+	if err == nil && size != entry.Size {
+		return entry, fmt.Errorf("%d bytes, expected %d", size, entry.Size)
+	}
+	entry.Hash = contenthash.CombineChunks(size, chunkHashes)
+	return entry, err
+}
+
+// newListEntry returns an entry without a hash.
+func newListEntry(header protocol.Header, list list) protocol.ManifestEntry {
+	return protocol.ManifestEntry{Name: list.name, Size: int64(header.InputCount) * int64(list.recordSize)}
+}
+
 // restoreList returns the entry of a list that has its Merkle root in header. It replaces a stored file that has not.
 func (a *Archive) restoreList(header protocol.Header, list list) (protocol.ManifestEntry, error) {
-	entry := protocol.ManifestEntry{Name: list.name, Size: int64(header.InputCount) * int64(list.recordSize)}
+	entry := newListEntry(header, list)
 	check := func(file StoredFile, err error) error {
-		if err != nil {
-			return err
+		if err == nil {
+			entry, err = checkList(header, list, file)
 		}
-		defer file.Close()
-		reader := io.NewSectionReader(file, 0, entry.Size)
-		if root, err := roundrecord.ReadRoot(reader, list.recordSize, header.InputCount); err != nil {
-			return err
-		} else if root != list.root {
-			return fmt.Errorf("root %s, expected %s", root, list.root)
-		}
-		size, chunkHashes, err := file.HashChunks()
-		if err == nil && size != entry.Size {
-			return fmt.Errorf("%d bytes, expected %d", size, entry.Size)
-		}
-		entry.Hash = contenthash.CombineChunks(size, chunkHashes)
 		return err
 	}
 	if path := a.getFilePath(header.Round, list.name); check(openLocalFile(path)) == nil {
 		return entry, durable.SyncPaths(path, a.getRoundDirectory(header.Round))
-	} else if check(a.config.Storage.Open(header.Round, list.name)) == nil {
+	} else if a.readBucket(header.Round) == nil && check(a.config.Storage.Open(header.Round, list.name)) == nil {
 		return entry, os.RemoveAll(path)
 	}
-	err := a.restoreFile(header.Round, entry, func(path string) error { return check(openLocalFile(path)) })
+	err := a.restoreFile(header.Round, newListEntry(header, list), func(path string) error { return check(openLocalFile(path)) })
 	return entry, err
 }
 
@@ -170,6 +203,7 @@ func (a *Archive) RepairTranscript(ctx context.Context, round uint64, adopt func
 		return err
 	}
 	a.setMissing(round, false)
+	a.queueUpload(round)
 	if a.isExpired(round) {
 		a.repairer.QueueRound(round) // The round expired during the download.
 	}
@@ -272,6 +306,7 @@ func (a *Archive) InstallTranscript(ctx context.Context, round uint64, directory
 			return err
 		}
 		stored.Files, stored.TranscriptVersion, stored.Round.Shufflers = report.Manifest.Files, report.Manifest.Version, report.Shufflers
+		stored.HasUnusedObjects = stored.Bucket != ""
 		for _, entry := range stored.Files {
 			if err := os.Rename(filepath.Join(directory, entry.Name), a.getFilePath(round, entry.Name)); err != nil {
 				return err

@@ -55,14 +55,21 @@ func (a *Archive) isExpired(round uint64) bool {
 	return !isStored && err == nil
 }
 
-// hasTranscriptFiles does not rely on the record of round, which may have been lost.
+// hasTranscriptFiles relies on the record of round, which may have been lost, only for files in the bucket.
 func (a *Archive) hasTranscriptFiles(round uint64) (bool, error) {
 	for _, name := range []string{protocol.ManifestFile, protocol.RecordsFile} {
 		if _, err := os.Stat(a.getFilePath(round, name)); !errors.Is(err, fs.ErrNotExist) {
 			return err == nil, err
 		}
 	}
-	return false, nil
+	if a.bucket.Load() == nil {
+		return false, nil
+	}
+	stored, err := a.readRecord(round)
+	if isDamage(err) {
+		return false, nil
+	}
+	return err == nil && a.findBucket(stored) != nil && stored.hasFile(protocol.ManifestFile), err
 }
 
 // runPruning prunes rounds in ascending order until the archive is closed. All rounds must have been scanned.
@@ -189,6 +196,7 @@ func (a *Archive) advanceRetention(prunedRound uint64) {
 // pruneTranscript deletes all files of round but its lists. The record changes
 // last, so the next start repeats a pruning that was interrupted.
 func (a *Archive) pruneTranscript(round uint64) error {
+	defer a.queueUpload(round)
 	defer a.removeUnusedStorage(round)
 	return a.updateRecord(round, func(stored *record) error {
 		if !stored.hasLists() {
@@ -196,6 +204,7 @@ func (a *Archive) pruneTranscript(round uint64) error {
 		}
 		a.advanceRetention(round)
 		stored.keepOnlyLists()
+		stored.HasUnusedObjects = stored.Bucket != ""
 		return a.removeUnlistedFiles(stored)
 	})
 }

@@ -16,6 +16,9 @@ const (
 	scanRoundCount = 16
 	// scrubInterval is the time between two rounds' checks for damage that no reader has met.
 	scrubInterval = time.Minute
+	// objectScrubPeriod is the mean number of scrubs of which one reads a round in the bucket. The others only list
+	// it, because a provider charges for each byte read, and checks its own disks.
+	objectScrubPeriod = 60
 )
 
 // scanRounds queues the work that earlier processes left unfinished, and then goes
@@ -50,12 +53,27 @@ func (a *Archive) scanRounds() {
 // scrubRounds has one round after another hashed, until the archive is closed.
 func (a *Archive) scrubRounds() {
 	// The random start lets frequent restarts cover all rounds.
-	for round := rand.Uint64N(a.config.PublishedRound + 1); a.sleep(scrubInterval); {
-		if latestRound := a.GetLatestRound(); latestRound > 0 {
+	round := rand.Uint64N(a.config.PublishedRound + 1)
+	for a.sleep(scrubInterval) {
+		// A loss takes no turn, so an emptied bucket is found in one pass.
+		for latestRound, count := a.GetLatestRound(), uint64(0); count < latestRound; count++ {
 			round = round%latestRound + 1
-			a.repairer.QueueRound(round)
+			if isLost := a.scrubRound(round, rand.N(objectScrubPeriod) == 0); !isLost {
+				break
+			}
 		}
 	}
+}
+
+func (a *Archive) scrubRound(round uint64, mayReadObjects bool) (isLost bool) {
+	stored, err := a.readRecord(round)
+	if err != nil || a.findBucket(stored) == nil || mayReadObjects {
+		a.repairer.QueueRound(round)
+		return false
+	}
+	err = a.checkUploadedRound(a.findBucket(stored), stored)
+	a.logFailure("cannot find a round in the bucket", round, err)
+	return errors.Is(a.handleReadError(round, err), ErrUnavailable)
 }
 
 // inspectRound returns nil if a published round has the files that its age calls for,
@@ -66,6 +84,11 @@ func (a *Archive) inspectRound(round uint64) error {
 		return err
 	}
 	externalNames, externalBytes, err := a.listExternalFiles(round, stored.Files)
+	needsUpload := true
+	if a.findBucket(stored) != nil {
+		needsUpload = len(externalNames) < len(stored.Files) || stored.HasUnusedObjects
+		externalNames, externalBytes = nil, 0
+	}
 	if stored.hasFile(protocol.ManifestFile) {
 		a.recordGrowth(stored, externalBytes)
 	}
@@ -74,11 +97,17 @@ func (a *Archive) inspectRound(round uint64) error {
 	} else if err != nil {
 		return a.handleReadError(round, err)
 	}
-	hasUnused, err := a.config.Storage.CheckPresence(round, externalNames)
-	if hasUnused {
+	presence, err := a.config.Storage.CheckPresence(round, externalNames)
+	if presence.HasOthers {
 		a.removeUnusedStorage(round)
 	}
-	a.setFlag(a.unreachableRounds, round, errors.Is(err, ErrUnreachable))
+	if presence.NeedsCopies {
+		a.copies.addRound(round)
+	}
+	if needsUpload && err == nil {
+		a.queueUpload(round)
+	}
+	a.setFlag(&a.unreachableRounds, round, errors.Is(err, ErrUnreachable))
 	return a.handleReadError(round, err)
 }
 

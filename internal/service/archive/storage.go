@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"context"
 	"errors"
 	"io"
 	"io/fs"
@@ -31,15 +32,37 @@ var (
 type Storage interface {
 	// Open fails with fs.ErrNotExist for a file that it was not given.
 	Open(round uint64, name string) (StoredFile, error)
-	// CheckPresence returns nil if it has all the named files, and whether RemoveOthers would delete anything.
-	// It reads no file.
-	CheckPresence(round uint64, names []string) (hasOthers bool, err error)
+	// CheckPresence returns nil if it has all the named files. It reads no file.
+	CheckPresence(round uint64, names []string) (Presence, error)
+	// AddCopies gives files GetCopyCount checked copies, on different machines. It calls waitForTurn between
+	// its steps, and must not run concurrently with an Add to round.
+	AddCopies(ctx context.Context, round uint64, files []protocol.ManifestEntry, waitForTurn func()) error
+	// CheckCopies returns nil if a copy of a file matches entry. It then deletes those that do not.
+	CheckCopies(round uint64, entry protocol.ManifestEntry) error
+	// GetCopyCount returns how many times a new file will be stored.
+	GetCopyCount() int
+	// Upload has one of its machines call Bucket.Upload.
+	Upload(ctx context.Context, request UploadRequest) error
 	// Add stores a durable copy of content, and checks that against entry.
 	Add(round uint64, entry protocol.ManifestEntry, content io.ReaderAt) error
 	// RemoveOthers deletes all of round but the named files. It must not run concurrently with an Add to round.
 	RemoveOthers(round uint64, names []string) error
 	// GetFreeBytes returns false unless the Storage takes the files of new rounds.
 	GetFreeBytes() (freeBytes uint64, isKnown bool)
+}
+
+// Presence names the work that the Storage has to do for a round.
+type Presence struct {
+	HasOthers   bool // RemoveOthers would delete something.
+	NeedsCopies bool // AddCopies would add or delete something.
+}
+
+// UploadRequest has the arguments of Bucket.Upload for a file in the Storage.
+type UploadRequest struct {
+	Bucket   BucketSettings
+	Round    uint64
+	Name     string
+	MayExist bool
 }
 
 // StoredFile is the unchecked bytes of a file. Its methods are safe for concurrent use.
@@ -56,11 +79,26 @@ func (a *Archive) openStoredFile(round uint64, name string) (StoredFile, error) 
 	if !errors.Is(err, fs.ErrNotExist) {
 		return file, err
 	}
+	if bucket := a.readBucket(round); bucket != nil {
+		return bucket.openObject(a.ctx, round, name), nil
+	}
 	file, storageErr := a.config.Storage.Open(round, name)
 	if errors.Is(storageErr, fs.ErrNotExist) {
 		return nil, err
 	}
 	return file, storageErr
+}
+
+// readBucket is findBucket for the current record of round.
+func (a *Archive) readBucket(round uint64) *Bucket {
+	if a.bucket.Load() == nil {
+		return nil
+	}
+	stored, err := a.readRecord(round)
+	if err != nil {
+		return nil
+	}
+	return a.findBucket(stored)
 }
 
 // checkStoredFile returns nil if round has a file with the name, size and hash of entry.
@@ -70,8 +108,13 @@ func (a *Archive) checkStoredFile(round uint64, entry protocol.ManifestEntry) er
 		return err
 	}
 	defer file.Close()
-	_, err = readChunkHashes(file, entry)
-	return err
+	switch file.(type) {
+	case localFile, *objectFile:
+		_, err = readChunkHashes(file, entry)
+		return err
+	}
+	defer a.lockStorage(round).Unlock()
+	return a.config.Storage.CheckCopies(round, entry)
 }
 
 // listExternalFiles returns those of files that the directory of round lacks.
@@ -83,6 +126,15 @@ func (a *Archive) listExternalFiles(
 		if !slices.ContainsFunc(entries, func(entry fs.DirEntry) bool { return entry.Name() == file.Name }) {
 			names, size = append(names, file.Name), size+file.Size
 		}
+	}
+	return names, size, err
+}
+
+// listStorageFiles returns the files of stored that the Storage should have.
+func (a *Archive) listStorageFiles(stored *record) (names []string, size int64, err error) {
+	names, size, err = a.listExternalFiles(stored.Round.Round, stored.Files)
+	if a.findBucket(stored) != nil {
+		return nil, 0, err
 	}
 	return names, size, err
 }
@@ -100,12 +152,43 @@ func (a *Archive) getStorageMutex(round uint64) *sync.Mutex {
 	return &a.storageMutexes[round%uint64(len(a.storageMutexes))]
 }
 
+// lockStorage returns a mutex that the caller unlocks.
+func (a *Archive) lockStorage(round uint64) *sync.Mutex {
+	mutex := a.getStorageMutex(round)
+	mutex.Lock()
+	return mutex
+}
+
+// GetCopyStatus returns the rounds whose files in the Storage wait for their second copy.
+func (a *Archive) GetCopyStatus() BacklogStatus { return a.copies.getStatus() }
+
+// copyRound gives the files of round in the Storage their second copy.
+func (a *Archive) copyRound(round uint64) error {
+	a.repairer.WaitUntilIdle()
+	defer a.lockStorage(round).Unlock()
+	stored, err := a.readPublishedRecord(round)
+	if err != nil {
+		return ignoreMissingData(err)
+	}
+	names, _, err := a.listStorageFiles(stored)
+	if err != nil || len(names) == 0 {
+		return err
+	}
+	isElsewhere := func(entry protocol.ManifestEntry) bool { return !slices.Contains(names, entry.Name) }
+	err = a.config.Storage.AddCopies(a.ctx, round, slices.DeleteFunc(stored.Files, isElsewhere), a.repairer.WaitUntilIdle)
+	if isDamage(err) {
+		return ignoreMissingData(a.requestRepair(round))
+	}
+	return err
+}
+
 // moveToStorage moves files of a published round that peers have supplied to where this operator's own are.
 // After a failure they stay in the round's directory.
 func (a *Archive) moveToStorage(round uint64, files ...protocol.ManifestEntry) {
-	mutex := a.getStorageMutex(round)
-	mutex.Lock()
-	defer mutex.Unlock()
+	if a.readBucket(round) != nil {
+		return
+	}
+	defer a.lockStorage(round).Unlock()
 	freeBytes, isKnown := a.config.Storage.GetFreeBytes()
 	if !isKnown || freeBytes < StorageReserveFactor*uint64(protocol.Manifest{Files: files}.SumFileSizes()) {
 		return
@@ -134,6 +217,7 @@ func (a *Archive) moveFile(round uint64, entry protocol.ManifestEntry) error {
 	if err := a.config.Storage.Add(round, entry, file); err != nil {
 		return err
 	}
+	a.copies.addRound(round)
 	return os.RemoveAll(file.Name())
 }
 
@@ -149,7 +233,7 @@ func (a *Archive) removeUnusedStorage(round uint64) {
 	if err != nil || !a.isComplete(stored) {
 		return
 	}
-	names, _, err := a.listExternalFiles(round, stored.Files)
+	names, _, err := a.listStorageFiles(stored)
 	if err == nil {
 		err = a.config.Storage.RemoveOthers(round, names)
 	}

@@ -35,9 +35,9 @@ type backfillLimits struct {
 	busySince   time.Time
 }
 
-// waitUntilIdle waits for the rounds in progress. If they leave no gap for a
+// WaitUntilIdle implements archive.Repairer. It waits for the rounds in progress. If they leave no gap for a
 // whole round duration, it returns at once until there is one.
-func (s *Service) waitUntilIdle() {
+func (s *Service) WaitUntilIdle() {
 	limits := &s.backfill
 	limits.idleMutex.Lock()
 	defer limits.idleMutex.Unlock()
@@ -67,7 +67,7 @@ func (s *Service) newVerificationContext() context.Context {
 }
 
 func (s *Service) repairTranscript(round uint64) error {
-	s.waitUntilIdle()
+	s.WaitUntilIdle()
 	err := s.config.Archive.RepairTranscript(s.ctx, round, s.adoptTranscript)
 	if err == nil {
 		s.removeInterrupted(round)
@@ -81,7 +81,7 @@ func (s *Service) adoptTranscript(header protocol.Header) error {
 		if err := peer.downloadTranscript(header.InputCount, target); err != nil {
 			return err
 		}
-		s.waitUntilIdle()
+		s.WaitUntilIdle()
 		s.backfill.verifyMutex.Lock()
 		defer s.backfill.verifyMutex.Unlock()
 		err := s.config.Archive.InstallTranscript(s.newVerificationContext(), header.Round, target.directory)
@@ -140,7 +140,7 @@ func (s source) downloadTranscript(inputCount int, target *staging) error {
 				file.parts.DiscardPieces()
 				return nil
 			}
-			return download{s, s.transcriptWindow, s.waitUntilIdle}.completeFile(ctx, file, func(path string) error { return archive.CheckFile(path, entry) })
+			return download{s, s.transcriptWindow, s.WaitUntilIdle}.completeFile(ctx, file, func(path string) error { return archive.CheckFile(path, entry) })
 		})
 	}
 	if err := downloads.Wait(); err != nil {

@@ -122,7 +122,7 @@ func (s *Service) adoptEvidence(peer int, key archive.EvidenceKey) error {
 	}
 	defer os.RemoveAll(directory)
 	for _, hash := range evidence.Files() {
-		s.waitUntilIdle()
+		s.WaitUntilIdle()
 		size, err := s.downloadEvidenceFile(peer, hash, min(evidence.GetMaxFileSize(), remainingBytes), directory)
 		if err != nil {
 			return err

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"petrel.example/petrel/client/wire"
+	"petrel.example/petrel/internal/platform/extent"
 	"petrel.example/petrel/internal/service/archive"
 )
 
@@ -50,23 +51,16 @@ func (s *Service) getReplicaCounts() *replicaCounts {
 // countPendingLists returns the number of rounds whose header, input IDs or outputs may still
 // have to be fetched. These outlast the transcript, so no inventory covers them.
 func (s *Service) countPendingLists(contents *archive.Contents) uint64 {
-	count := contents.UnscannedRound
-	for _, round := range contents.MissingRounds {
-		if round > contents.UnscannedRound && s.listQueue.canRepair(round) {
-			count++
-		}
-	}
-	return count
+	return contents.UnscannedRound + s.listQueue.countRepairable(func(round uint64) bool {
+		return round > contents.UnscannedRound && archive.HasRound(contents.MissingRounds, round)
+	})
 }
 
 func buildInventory(contents *archive.Contents) inventory {
 	own := inventory{FirstRetainedRound: contents.FirstRetainedRound, UnscannedRound: contents.UnscannedRound, IsPermanent: contents.IsPermanent}
-	first := max(own.FirstRetainedRound, contents.UnscannedRound+1)
-	for _, missing := range append(slices.Clip(contents.MissingRounds), contents.LatestRound+1) {
-		if missing > first {
-			own.Held = append(own.Held, roundRange{first, missing - 1})
-		}
-		first = max(first, missing+1)
+	first := min(max(own.FirstRetainedRound, contents.UnscannedRound+1), contents.LatestRound+1)
+	for _, held := range extent.NewSet(int64(first), int64(contents.LatestRound+1)).Subtract(contents.MissingRounds) {
+		own.Held = append(own.Held, roundRange{uint64(held.Start), uint64(held.End - 1)})
 	}
 	return own
 }

@@ -22,7 +22,7 @@ func TestScanningPeerDoesNotProveALoss(t *testing.T) {
 			if request.PathValue("name") != "inventory" {
 				response.WriteHeader(http.StatusBadGateway)
 			}
-			fmt.Fprint(response, replication.EncodeInventory(&archive.Contents{LatestRound: 3, FirstRetainedRound: 1, UnscannedRound: 1, MissingRounds: []uint64{2}}))
+			fmt.Fprint(response, replication.EncodeInventory(&archive.Contents{LatestRound: 3, FirstRetainedRound: 1, UnscannedRound: 1, MissingRounds: archive.NewRoundSet(2)}))
 		}))
 		f.RequireError(f.RunPublishJob(archivetest.GetRounds()...), nil)
 		time.Sleep(3 * replication.SurveyInterval)

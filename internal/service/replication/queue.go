@@ -79,11 +79,21 @@ func (q *repairQueue) hasFailed(round uint64) bool {
 	return q.rounds[round] != nil && q.rounds[round].err != nil
 }
 
-// canRepair reports whether round is queued, and its last attempt does not show that the peers lack its data.
-func (q *repairQueue) canRepair(round uint64) bool {
+// countRepairable counts the queued rounds that isMatch accepts, unless their last attempt shows that the peers
+// lack their data. A queue of more than maxCountedRounds, as after the replacement of a disk, counts in full.
+func (q *repairQueue) countRepairable(isMatch func(round uint64) bool) (count uint64) {
+	const maxCountedRounds = 4096
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	return q.rounds[round] != nil && !errors.Is(q.rounds[round].err, errNoHolder)
+	if len(q.rounds) > maxCountedRounds {
+		return uint64(len(q.rounds))
+	}
+	for round, state := range q.rounds {
+		if isMatch(round) && !errors.Is(state.err, errNoHolder) {
+			count++
+		}
+	}
+	return count
 }
 
 // listDueRounds returns the rounds whose backoff has ended or that another peer has

@@ -34,7 +34,7 @@ func TestReplicaCountsMatchACountOfEachRound(t *testing.T) {
 		for operator := range 5 {
 			missingRounds := rapid.MapOf(rapid.Uint64Range(1, latestRound), rapid.Just(true)).Draw(t, "missing")
 			retainedCount := rapid.Uint64Range(1, latestRound).Draw(t, "retained")
-			inventories[operator] = buildInventory(&archive.Contents{LatestRound: latestRound, FirstRetainedRound: latestRound - retainedCount + 1, MissingRounds: slices.Sorted(maps.Keys(missingRounds))})
+			inventories[operator] = buildInventory(&archive.Contents{LatestRound: latestRound, FirstRetainedRound: latestRound - retainedCount + 1, MissingRounds: archive.NewRoundSet(slices.Collect(maps.Keys(missingRounds))...)})
 			for round := latestRound - retainedCount + 1; round <= latestRound; round++ {
 				if retainerCounts[round]++; !missingRounds[round] {
 					copyCounts[round]++

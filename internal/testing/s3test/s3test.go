@@ -46,15 +46,18 @@ func (e Endpoint) GetEnvironment() []string {
 	}
 }
 
-// Getenv is os.Getenv for GetEnvironment.
-func (e Endpoint) Getenv(name string) string {
+// GetVariables returns GetEnvironment by name.
+func (e Endpoint) GetVariables() map[string]string {
+	variables := map[string]string{}
 	for _, variable := range e.GetEnvironment() {
-		if value, isFound := strings.CutPrefix(variable, name+"="); isFound {
-			return value
-		}
+		name, value, _ := strings.Cut(variable, "=")
+		variables[name] = value
 	}
-	return ""
+	return variables
 }
+
+// Getenv is os.Getenv for GetEnvironment.
+func (e Endpoint) Getenv(name string) string { return e.GetVariables()[name] }
 
 // OpenStore returns the store at location, which starts with s3://.
 func (e Endpoint) OpenStore(t testing.TB, location string) objectstore.Store {

@@ -34,12 +34,19 @@ import (
 )
 
 // GetRounds returns rounds 1 to 3 of one network. Round 2 is empty.
-var GetRounds = sync.OnceValue(func() []*testnet.Transcript {
+func GetRounds() []*testnet.Transcript { return GetLongChain()[:3:3] }
+
+// GetLongChain returns GetRounds, followed by three empty rounds.
+var GetLongChain = sync.OnceValue(func() []*testnet.Transcript {
 	network := testnet.New(3)
 	first := network.NewTranscript(testnet.RoundPlan{Batches: []testnet.Batch{network.NewBatch(1, network.GenerateSubmissions(1, 3))}})
 	second := network.NewTranscript(testnet.RoundPlan{Previous: first})
 	third := network.NewTranscript(testnet.RoundPlan{Previous: second, Batches: []testnet.Batch{network.NewBatch(1, network.GenerateSubmissions(3, 2))}})
-	return []*testnet.Transcript{first, second, third}
+	chain := []*testnet.Transcript{first, second, third}
+	for range 3 {
+		chain = append(chain, network.NewTranscript(testnet.RoundPlan{Previous: chain[len(chain)-1]}))
+	}
+	return chain
 })
 
 var inputFiles = []string{protocol.BatchesFile, protocol.InputsFile, protocol.PreviousInputsFile, protocol.SubmissionsFile}
@@ -74,7 +81,7 @@ func NewFixture(t *testing.T, peers ...http.Handler) *Fixture {
 		},
 		LinkCascadeFiles: func(round uint64, directory string) (archive.CascadeFiles, error) {
 			files, err := writeFiles(round, directory, false)
-			records := GetRounds()[round-1].Records
+			records := GetLongChain()[round-1].Records
 			return archive.CascadeFiles{Mix: records.Mix, Files: files}, err
 		},
 		DescribeRound: func(*wire.Round) {},
@@ -154,7 +161,7 @@ func (s *responseStream) Write(data []byte) (int, error) {
 }
 
 func writeFiles(round uint64, directory string, areInputs bool) (entries []protocol.ManifestEntry, err error) {
-	for name, content := range GetRounds()[round-1].Files {
+	for name, content := range GetLongChain()[round-1].Files {
 		if err == nil && slices.Contains(inputFiles, name) == areInputs {
 			entries = append(entries, roundrecord.NewManifestEntry(name, content))
 			err = os.WriteFile(filepath.Join(directory, name), content, 0o644)
@@ -204,7 +211,7 @@ func (f *Fixture) RunWriteJob(round *testnet.Transcript) error {
 	draft := publish.Draft{Round: header.Round, Inputs: publish.Inputs{Decision: round.Records.Decision, PreviousDecision: round.Records.PreviousDecision,
 		Root: header.InputRoot, Count: header.InputCount}}
 	if header.Round > 1 {
-		draft.Previous = GetRounds()[header.Round-2].Header
+		draft.Previous = GetLongChain()[header.Round-2].Header
 	}
 	f.Start(publish.WriteTranscript{Draft: draft, Header: header})
 	return (<-f.results).(publish.TranscriptWritten).Err

@@ -6,7 +6,7 @@
 //	parts/N/NAME.DIGEST    on a worker: one part
 //
 // No descriptor names a worker. The coordinator asks all of them and its own data directory,
-// so a part may be moved to any of those. A single process creates neither entry.
+// so a part may be moved to any of those. Each part is on two of them. A single process creates neither entry.
 package parts
 
 import (

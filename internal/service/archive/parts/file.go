@@ -7,7 +7,6 @@ import (
 
 	"petrel.example/petrel/internal/platform/extent"
 	"petrel.example/petrel/internal/pool"
-	"petrel.example/petrel/internal/service/archive"
 )
 
 // joinedFile reads a whole file from its parts. It implements archive.StoredFile.
@@ -29,12 +28,12 @@ func locatePart(round uint64, p part, holder pool.Member) locatedPart {
 	return locatedPart{p, partKey{round, p.Name}, holder, extents, extent.NewPacking(extents)}
 }
 
-func (s *Storage) openParts(round uint64, d descriptor, l listing) (archive.StoredFile, error) {
+func (s *Storage) openParts(round uint64, d descriptor, l listing) (joinedFile, error) {
 	file := joinedFile{size: d.Size}
 	for _, p := range d.Parts {
 		holder, err := s.findHolder(l, p)
 		if err != nil {
-			return nil, err
+			return joinedFile{}, err
 		}
 		file.parts = append(file.parts, locatePart(round, p, holder))
 	}

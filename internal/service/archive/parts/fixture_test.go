@@ -63,7 +63,7 @@ func (p *testPool) startLayout(indexes ...int) {
 	ctx, cancel := context.WithCancel(p.Context())
 	layout, views := pool.NewLocalLayouts(ctx, endpoints...)
 	for position, index := range indexes {
-		p.stores[index].Register(views[position].Mux)
+		p.stores[index].RegisterWorker(views[position])
 	}
 	layout.WorkerIDs = listWorkerIDs(indexes)
 	p.layout, p.indexes, p.endLayout = layout, indexes, cancel

@@ -89,11 +89,7 @@ func (h *handover) copyRound(ctx context.Context, round uint64) error {
 		return fmt.Errorf("at most %d MiB are free on a remaining machine, expected %d MiB", freeBytes>>20, requiredBytes>>20)
 	}
 	for name, size := range sizes {
-		key := partKey{round, name}
-		err := uploadPart(ctx, destination, key, size, func(position, size int64) ([]byte, error) {
-			result, err := callMember(ctx, readMethod, h.source, readRequest{key, position, size})
-			return result.Value, errors.Join(err, result.getError())
-		})
+		err := copyPart(ctx, h.source, destination, partKey{round, name}, size)
 		// A damaged part is restored from peers once its worker has left.
 		if errors.Is(err, archive.ErrUnreachable) {
 			return err

@@ -5,14 +5,17 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
+	"fmt"
 	"io"
 	"io/fs"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"sync/atomic"
 	"testing"
 	"testing/iotest"
+	"testing/synctest"
 	"time"
 
 	"petrel.example/petrel/internal/crypto/contenthash"
@@ -104,6 +107,17 @@ func (a *pooledArchive) expectPooled(expectsDownloads bool) {
 		_, err := os.Stat(a.GetFilePath(1, name))
 		a.RequireError(err, fs.ErrNotExist)
 	}
+	copyCounts := map[string]int{}
+	for _, index := range a.pool.indexes {
+		for _, path := range a.pool.listPartPaths(index, 1, "*") {
+			copyCounts[filepath.Base(path)]++
+		}
+	}
+	for name, count := range copyCounts {
+		if count > 2 || count == 1 && len(a.pool.indexes) == len(*a.pool.members.Load()) && len(a.pool.indexes) > 1 {
+			a.T.Errorf("part %s has %d copies on %d workers", name, count, len(a.pool.indexes))
+		}
+	}
 }
 
 func TestTranscriptIsWrittenOnlyOnceEveryWorkerHasItsParts(t *testing.T) {
@@ -144,47 +158,72 @@ func TestAbsentWorkerStartsNoRepairUntilTheTimeout(t *testing.T) {
 		expectUnreachable := func(duration time.Duration) {
 			time.Sleep(duration)
 			a.RequireOpenError(1, roundrecord.ListFile, archive.ErrUnreachable)
-			if missing := a.GetContents().MissingRounds; !slices.Equal(missing, []uint64{1, 3}) {
+			if missing := a.GetContents().MissingRounds; !slices.Equal(missing, archive.NewRoundSet(1, 3)) {
 				t.Errorf("rounds %v count as missing, expected those with parts", missing)
 			}
 		}
-		a.pool.startLayout(0, 2)
+		a.pool.startLayout(0)
 		expectUnreachable(parts.AbsenceTimeout - time.Second)
 		a.pool.endLayout()
 		expectUnreachable(time.Minute)
 		a.pool.startLayout(1, 2, 0)
 		a.expectPooled(false)
 
-		a.pool.startLayout(0, 2)
+		a.pool.startLayout(0)
 		time.Sleep(parts.AbsenceTimeout)
 		a.expectPooled(true)
 		a.pool.startLayout(0, 1, 2)
 		time.Sleep(5 * time.Second)
-		if len(a.pool.listPartPaths(1, 1, "*")) > 0 {
-			t.Error("the returned worker keeps parts that have been replaced")
+		returned := slices.Concat(a.pool.listPartPaths(1, 1, "*"), a.pool.listPartPaths(2, 1, "*"))
+		if len(returned) != len(a.pool.listPartPaths(0, 1, "*")) {
+			t.Errorf("the returned workers have %v, expected only the second copies of the restored parts", returned)
 		}
 	})
 }
 
+// With one worker's fault, the second copy serves. With the same fault on two, the peer does.
 func TestLostPartsAreRestoredToTheWorkers(t *testing.T) {
-	getListPart := func(a *pooledArchive) string { return a.pool.listPartPaths(1, 1, roundrecord.ListFile)[0] }
-	for name, inject := range map[string]func(*pooledArchive) error{
-		"wiped disk": func(a *pooledArchive) error {
-			return os.RemoveAll(filepath.Join(a.pool.stores[0].DataPath, parts.DirectoryName))
+	listParts := func(a *pooledArchive, index int) []string {
+		return a.pool.listPartPaths(index, 1, roundrecord.ListFile)
+	}
+	for name, inject := range map[string]func(a *pooledArchive, index int){
+		"wiped disk": func(a *pooledArchive, index int) {
+			a.RequireError(os.RemoveAll(filepath.Join(a.pool.stores[index].DataPath, parts.DirectoryName)), nil)
 		},
-		"truncated part": func(a *pooledArchive) error { return os.Truncate(getListPart(a), 1) },
-		"damaged part": func(a *pooledArchive) error {
-			a.DamageFile(getListPart(a))
+		"truncated parts": func(a *pooledArchive, index int) {
+			for _, path := range listParts(a, index) {
+				a.RequireError(os.Truncate(path, 1), nil)
+			}
+		},
+		"damaged parts": func(a *pooledArchive, index int) {
+			for _, path := range listParts(a, index) {
+				a.DamageFile(path)
+			}
 			a.RequireOpenError(1, roundrecord.ListFile, archive.ErrUnavailable)
-			return nil
 		},
+		"removed worker": func(a *pooledArchive, index int) {
+			a.pool.setMembers([]int{0, 1, 2}[index+1:]...)
+			a.pool.startLayout([]int{0, 1, 2}[index+1:]...)
+		},
+	} {
+		for _, faultCount := range []int{1, 2} {
+			t.Run(fmt.Sprint(name, " on ", faultCount), func(t *testing.T) {
+				archivetest.RunInBubble(t, func(t *testing.T) {
+					a := newPooledArchive(t).publishRounds()
+					for index := range faultCount {
+						inject(a, index)
+					}
+					a.expectPooled(faultCount == 2)
+				})
+			})
+		}
+	}
+}
+
+func TestLostDescriptorsAreRestored(t *testing.T) {
+	for name, inject := range map[string]func(*pooledArchive) error{
 		"damaged descriptor": func(a *pooledArchive) error {
 			return os.WriteFile(filepath.Join(a.GetFilePath(1, archive.StorageName), protocol.OutputsFile), []byte("{"), 0)
-		},
-		"removed worker": func(a *pooledArchive) error {
-			a.pool.setMembers(1, 2)
-			a.pool.startLayout(1, 2)
-			return nil
 		},
 		"lost round directory": func(a *pooledArchive) error { return os.RemoveAll(a.GetRoundDirectory(1)) },
 	} {
@@ -196,6 +235,39 @@ func TestLostPartsAreRestoredToTheWorkers(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestEveryDiskCanBeLostInTurn(t *testing.T) {
+	archivetest.RunInBubble(t, func(t *testing.T) {
+		a := newPooledArchive(t).publishRounds()
+		// No reader uses the copies of the last worker, so only the scrub finds their damage.
+		for _, path := range a.pool.listPartPaths(2, 1, "*") {
+			a.DamageFile(path)
+		}
+		time.Sleep(4 * time.Minute)
+		for _, store := range a.pool.stores {
+			synctest.Wait()
+			a.RequireError(os.RemoveAll(filepath.Join(store.DataPath, parts.DirectoryName)), nil)
+			a.expectPooled(false)
+		}
+	})
+}
+
+func TestAbsentWorkerIsNotCopiedUntilTheTimeout(t *testing.T) {
+	archivetest.RunInBubble(t, func(t *testing.T) {
+		a := newPooledArchive(t).publishRounds()
+		countParts := func() int { return len(a.pool.listPartPaths(0, 1, "*")) + len(a.pool.listPartPaths(2, 1, "*")) }
+		initialCount := countParts()
+		a.pool.startLayout(0, 2)
+		if a.expectPooled(false); countParts() != initialCount {
+			t.Errorf("%d parts during a reboot, expected %d", countParts(), initialCount)
+		}
+		if time.Sleep(parts.AbsenceTimeout); countParts() != initialCount*3/2 {
+			t.Errorf("%d parts after the timeout, expected %d", countParts(), initialCount*3/2)
+		}
+		a.pool.startLayout(0, 1, 2)
+		a.expectPooled(false)
+	})
 }
 
 func TestLostRecordIsRebuiltFromTheParts(t *testing.T) {
@@ -215,7 +287,7 @@ func TestRestorationLeavesRoomOnTheCoordinator(t *testing.T) {
 		a.pool.setMembers()
 		a.pool.startLayout()
 		time.Sleep(time.Minute)
-		if a.downloadCount.Load() > 0 || !slices.Equal(a.GetContents().MissingRounds, []uint64{1, 3}) {
+		if a.downloadCount.Load() > 0 || !slices.Equal(a.GetContents().MissingRounds, archive.NewRoundSet(1, 3)) {
 			t.Errorf("%d downloads and %+v, expected none and two missing rounds", a.downloadCount.Load(), a.GetContents())
 		}
 	})
@@ -225,14 +297,13 @@ func TestPartsCanBeMovedToAnotherWorkerOrTheCoordinator(t *testing.T) {
 	archivetest.RunInBubble(t, func(t *testing.T) {
 		a := newPooledArchive(t).publishRounds()
 		copyParts := func(index int, dataPath string) {
-			source := os.DirFS(filepath.Join(a.pool.stores[index].DataPath, parts.DirectoryName))
-			a.RequireError(os.CopyFS(filepath.Join(dataPath, parts.DirectoryName), source), nil)
+			source := filepath.Join(a.pool.stores[index].DataPath, parts.DirectoryName)
+			a.RequireError(exec.Command("cp", "-R", source, dataPath).Run(), nil)
 		}
-		copyParts(0, a.pool.stores[1].DataPath)
-		a.pool.setMembers(1, 2)
-		a.pool.startLayout(1, 2)
+		copyParts(0, a.pool.stores[2].DataPath)
+		a.pool.setMembers(2)
+		a.pool.startLayout(2)
 		a.expectPooled(false)
-		copyParts(1, a.Config.Directory)
 		copyParts(2, a.Config.Directory)
 		a.pool.setMembers()
 		a.pool.startLayout()
@@ -245,7 +316,7 @@ func TestPruningCoversWorkersThatReturnLater(t *testing.T) {
 		a := newPooledArchive(t).publishRounds()
 		expectOnlyOutputs := func(index int, expected bool) {
 			all, outputs := a.pool.listPartPaths(index, 1, "*"), a.pool.listPartPaths(index, 1, protocol.OutputsFile)
-			if len(outputs) != 1 || (len(all) == 1) != expected {
+			if len(outputs) != 2 || (len(all) == 2) != expected {
 				t.Errorf("worker %d has the parts %v of the pruned round", index, all)
 			}
 		}

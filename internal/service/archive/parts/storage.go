@@ -32,6 +32,7 @@ type Storage struct {
 	listMembers func() ([]pool.WorkerID, error)
 	local       pool.Member // The parts in the coordinator's own data directory.
 	current     atomic.Pointer[holders]
+	uploadCount atomic.Uint64
 	leaving     sync.Map // The pool.Member of each pool.WorkerID that is in HandOver.
 }
 
@@ -150,24 +151,27 @@ func (s *Storage) listParts(round uint64) listing {
 
 // findHolder returns a member that has all bytes of p.
 func (s *Storage) findHolder(l listing, p part) (pool.Member, error) {
-	size := p.getExtents().GetSize()
-	index := slices.IndexFunc(l.sizes, func(sizes map[string]int64) bool { return sizes[p.Name] == size })
-	if index >= 0 {
-		return l.members[index], nil
-	} else if l.layout == nil || l.layout.Context.Err() != nil {
-		return nil, fmt.Errorf("part %s: %w: the pool has no layout", p.Name, archive.ErrUnreachable)
+	if indexes := l.listHolders(p); len(indexes) > 0 {
+		return l.members[indexes[0]], nil
+	} else if err := s.checkAllAnswered(l); err != nil {
+		return nil, fmt.Errorf("part %s: %w", p.Name, err)
+	}
+	return nil, fmt.Errorf("part %s: %w", p.Name, archive.ErrLost)
+}
+
+// checkAllAnswered returns nil if no worker that may soon return has a part that l lacks.
+func (s *Storage) checkAllAnswered(l listing) error {
+	if l.layout == nil || l.layout.Context.Err() != nil {
+		return markUnreachable(errors.New("the pool has no layout"))
 	} else if l.err != nil {
-		return nil, l.err
+		return l.err
 	}
 	members, err := s.listMembers()
 	isAbsent := func(member pool.WorkerID) bool { return !slices.Contains(l.workerIDs, member) }
 	if err == nil && slices.ContainsFunc(members, isAbsent) && time.Since(l.startTime) < AbsenceTimeout {
 		err = errors.New("a worker is not connected")
 	}
-	if err != nil {
-		return nil, fmt.Errorf("part %s: %w", p.Name, markUnreachable(err))
-	}
-	return nil, fmt.Errorf("part %s: %w", p.Name, archive.ErrLost)
+	return markUnreachable(err)
 }
 
 func (s *Storage) getRoundDirectory(round uint64) string {
@@ -180,7 +184,11 @@ func (s *Storage) Open(round uint64, name string) (archive.StoredFile, error) {
 	if err != nil {
 		return nil, err
 	}
-	return s.openParts(round, d, s.listParts(round))
+	file, err := s.openParts(round, d, s.listParts(round))
+	if err != nil {
+		return nil, err
+	}
+	return file, nil
 }
 
 // survey compares what a round has with the files that it should have.
@@ -223,17 +231,21 @@ func (s *Storage) surveyRound(round uint64, names []string) (result survey, err 
 }
 
 // CheckPresence implements archive.Storage.
-func (s *Storage) CheckPresence(round uint64, names []string) (hasOthers bool, err error) {
+func (s *Storage) CheckPresence(round uint64, names []string) (archive.Presence, error) {
 	found, err := s.surveyRound(round, names)
 	if err != nil {
-		return false, err
+		return archive.Presence{}, err
 	}
 	for _, d := range found.descriptors {
 		if _, err := s.openParts(round, d, found.listing); err != nil {
-			return false, err
+			return archive.Presence{}, err
 		}
 	}
-	return len(found.otherDescriptors)+len(slices.Concat(found.otherParts...)) > 0, nil
+	return archive.Presence{
+		HasOthers: len(found.otherDescriptors)+len(slices.Concat(found.otherParts...)) > 0,
+		// Otherwise each reboot of a worker would copy its whole history.
+		NeedsCopies: slices.ContainsFunc(found.descriptors, found.needsCopies) && s.checkAllAnswered(found.listing) == nil,
+	}, nil
 }
 
 // RemoveOthers implements archive.Storage.

@@ -43,6 +43,14 @@ func (s Store) Register(mux *pool.Mux) {
 	spaceMethod.Handle(mux, func(context.Context, pool.Empty) (uint64, error) { return store.GetFreeBytes(s.DataPath) })
 }
 
+// RegisterWorker is Register for the worker that has the view layout, which also copies parts from the others.
+func (s Store) RegisterWorker(layout *pool.Layout) {
+	s.Register(layout.Mux)
+	copyMethod.Handle(layout.Mux, func(ctx context.Context, request copyRequest) (pool.Empty, error) {
+		return pool.Empty{}, copyPart(ctx, layout.Workers[request.SourceIndex], layout.Mux, request.Part, request.Size)
+	})
+}
+
 // getPath returns the directory of round if name is empty.
 func (s Store) getPath(round uint64, name string) string {
 	return filepath.Join(s.DataPath, DirectoryName, strconv.FormatUint(round, 10), name)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"slices"
 
 	"petrel.example/petrel/internal/crypto/contenthash"
 	"petrel.example/petrel/internal/platform/extent"
@@ -63,10 +64,8 @@ func (s *Storage) Add(round uint64, entry protocol.ManifestEntry, content io.Rea
 		file.parts = append(file.parts, located)
 	}
 	file.size = entry.Size
-	if size, hashes, err := file.HashChunks(); err != nil {
+	if err := file.checkHash(entry); err != nil {
 		return err
-	} else if contenthash.CombineChunks(size, hashes) != entry.Hash {
-		return fmt.Errorf("the workers' copy of %s does not match its hash", entry.Name)
 	}
 	if err := h.removeOtherCopies(file.parts); err != nil {
 		return err
@@ -74,13 +73,14 @@ func (s *Storage) Add(round uint64, entry protocol.ManifestEntry, content io.Rea
 	return writeDescriptor(s.getRoundDirectory(round), entry.Name, d)
 }
 
-// removeOtherCopies deletes each of checked from all members but its holder. A reader takes the
+// removeOtherCopies deletes each of checked from all members that checked does not name for it. A reader takes the
 // first copy with the right size, which could otherwise be the damaged one that is being replaced.
 func (h *holders) removeOtherCopies(checked []locatedPart) error {
 	removeCopies := func(ctx context.Context, index int) (pool.Empty, error) {
 		var request removeRequest
 		for _, p := range checked {
-			if p.holder != h.members[index] {
+			isKept := func(other locatedPart) bool { return other.key == p.key && other.holder == h.members[index] }
+			if !slices.ContainsFunc(checked, isKept) {
 				request = removeRequest{p.key.Round, append(request.Names, p.key.Name)}
 			}
 		}

@@ -110,3 +110,21 @@ tests:
         exp_alerts:
           - exp_labels: {instance: faulty, severity: warning}
             exp_annotations: {summary: 20 transcripts are still being fetched. Replace no other disk.}
+
+  - interval: 5m
+    input_series:
+      - {series: 'petrel_archive_pending_uploads{instance="outage"}', values: 1+1x8}
+      - {series: 'petrel_archive_pending_uploads{instance="moving"}', values: 9000-100x8}
+      - {series: 'petrel_archive_pending_uploads{instance="healthy"}', values: 1 0 1 0 1 0 1 0 1}
+      - {series: 'petrel_archive_pending_copies{instance="full"}', values: 2x8}
+    alert_rule_test:
+      - alertname: PetrelArchiveUploadsBehind
+        eval_time: 40m
+        exp_alerts:
+          - exp_labels: {instance: outage, severity: warning}
+            exp_annotations: {summary: "The bucket is down or too slow: 9 rounds are waiting."}
+      - alertname: PetrelArchiveCopiesBehind
+        eval_time: 40m
+        exp_alerts:
+          - exp_labels: {instance: full, severity: warning}
+            exp_annotations: {summary: 2 rounds have only one copy on the workers.}

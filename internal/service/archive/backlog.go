@@ -1,0 +1,111 @@
+package archive
+
+import (
+	"math"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"petrel.example/petrel/internal/platform/extent"
+)
+
+const (
+	minBacklogRetryDelay = time.Second
+	maxBacklogRetryDelay = 15 * time.Second
+)
+
+// BacklogStatus describes one kind of background work on published rounds.
+type BacklogStatus struct {
+	RoundCount uint64
+	Err        error // Of the last attempt.
+}
+
+// backlog is the rounds that wait for one kind of background work. It is safe for concurrent use.
+type backlog struct {
+	added   chan struct{}
+	mutex   sync.Mutex
+	waiting RoundSet
+	running uint64 // The round that is being worked on, or 0.
+	err     error
+}
+
+func newBacklog() *backlog { return &backlog{added: make(chan struct{}, 1)} }
+
+func (b *backlog) addRound(round uint64) { b.addRounds(getRoundExtent(round)) }
+
+func (b *backlog) addRounds(rounds extent.Extent) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	b.waiting = b.waiting.Add(rounds)
+	select {
+	case b.added <- struct{}{}:
+	default:
+	}
+}
+
+// listRounds includes the running round.
+func (b *backlog) listRounds() RoundSet {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	rounds := slices.Clone(b.waiting)
+	setMembership(&rounds, b.running, b.running != 0)
+	return rounds
+}
+
+func (b *backlog) getStatus() BacklogStatus {
+	roundCount := uint64(b.listRounds().GetSize())
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	return BacklogStatus{roundCount, b.err}
+}
+
+// takeRound returns the newest waiting round above newestTaken or else below lastTaken, so that neither the
+// history nor a round that always fails holds up the others. It returns 0 if none is waiting.
+func (b *backlog) takeRound(newestTaken, lastTaken uint64) uint64 {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if len(b.waiting) == 0 {
+		b.err = nil
+		return 0
+	}
+	candidates := b.waiting.Intersect(extent.NewSet(0, int64(lastTaken)))
+	if len(candidates) == 0 || b.waiting[len(b.waiting)-1].End-1 > int64(newestTaken) {
+		candidates = b.waiting
+	}
+	b.running = uint64(candidates[len(candidates)-1].End - 1)
+	setMembership(&b.waiting, b.running, false)
+	return b.running
+}
+
+func (b *backlog) finishRound(err error) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if err != nil {
+		setMembership(&b.waiting, b.running, true)
+	}
+	b.running, b.err = 0, err
+}
+
+// runBacklog calls work for each round of rounds, again after a failure, until the archive is closed.
+func (a *Archive) runBacklog(rounds *backlog, failureMessage string, work func(round uint64) error) {
+	warnings, retryDelay := rate.Sometimes{Interval: time.Minute}, time.Duration(0)
+	for newestRound, round := uint64(0), uint64(math.MaxInt64); a.sleep(retryDelay); {
+		if round = rounds.takeRound(newestRound, round); round == 0 {
+			select {
+			case <-a.ctx.Done():
+			case <-rounds.added:
+			}
+			continue
+		}
+		newestRound = max(newestRound, round)
+		err := work(round)
+		rounds.finishRound(err)
+		if retryDelay = min(max(2*retryDelay, minBacklogRetryDelay), maxBacklogRetryDelay); err == nil {
+			retryDelay = 0
+		} else {
+			warnings.Do(func() { a.logFailure(failureMessage, round, err) })
+		}
+	}
+}

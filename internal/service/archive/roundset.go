@@ -1,0 +1,34 @@
+package archive
+
+import "petrel.example/petrel/internal/platform/extent"
+
+// RoundSet is a set of round numbers, stored as ranges. Its size does not grow with the age of an archive.
+type RoundSet = extent.Set
+
+func getRoundExtent(round uint64) extent.Extent {
+	return extent.Extent{Start: int64(round), End: int64(round) + 1}
+}
+
+// NewRoundSet returns the set of rounds.
+func NewRoundSet(rounds ...uint64) (set RoundSet) {
+	for _, round := range rounds {
+		set = set.Add(getRoundExtent(round))
+	}
+	return set
+}
+
+// HasRound reports whether rounds contains round.
+func HasRound(rounds RoundSet, round uint64) bool { return rounds.Contains(getRoundExtent(round)) }
+
+// setMembership adds round to rounds or removes it, and reports whether that is a change.
+func setMembership(rounds *RoundSet, round uint64, isMember bool) (hasChanged bool) {
+	switch {
+	case HasRound(*rounds, round) == isMember:
+		return false
+	case isMember:
+		*rounds = rounds.Add(getRoundExtent(round))
+	default:
+		*rounds = rounds.Subtract(NewRoundSet(round))
+	}
+	return true
+}

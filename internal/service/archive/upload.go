@@ -1,0 +1,267 @@
+package archive
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"petrel.example/petrel/internal/platform/extent"
+	"petrel.example/petrel/internal/platform/objectstore"
+	"petrel.example/petrel/internal/roundrecord"
+	"petrel.example/petrel/protocol"
+)
+
+const (
+	// LocalRoundCount is the number of latest rounds that stay on local disks. A round reads only the one
+	// before it, so no round waits for the bucket. Most lookups and downloads are of these rounds too.
+	LocalRoundCount = 3
+	// maxConcurrentUploads hides the latency of the requests for small files.
+	maxConcurrentUploads = 16
+)
+
+var errRecordChanged = errors.New("the round was repaired or pruned during its upload")
+
+// SetBucket makes the archive move all but its latest rounds to bucket, in the background.
+func (a *Archive) SetBucket(bucket *Bucket) {
+	if previous := a.bucket.Swap(bucket); previous == nil {
+		a.uploads.addRounds(extent.Extent{Start: 1, End: max(1, int64(a.GetLatestRound())+1-LocalRoundCount)})
+	}
+}
+
+// GetUploadStatus returns the rounds that should be in the bucket and are not. The bucket is nil if there is none.
+func (a *Archive) GetUploadStatus() (*Bucket, BacklogStatus) {
+	return a.bucket.Load(), a.uploads.getStatus()
+}
+
+// findBucket returns the bucket that has those files of stored that the round's directory lacks, or nil.
+// The files in a bucket that is no longer configured count as lost.
+func (a *Archive) findBucket(stored *record) *Bucket {
+	if bucket := a.bucket.Load(); bucket != nil && bucket.String() == stored.Bucket {
+		return bucket
+	}
+	return nil
+}
+
+// queueUpload does nothing without a bucket, or for one of the latest rounds.
+func (a *Archive) queueUpload(round uint64) {
+	if a.bucket.Load() != nil && round > 0 && round+LocalRoundCount <= a.GetLatestRound() {
+		a.uploads.addRound(round)
+	}
+}
+
+// uploadRound moves the local files of round to the bucket, and deletes the objects that it no longer
+// lists. It skips a round that is incomplete, which its repair or the scan queues again.
+func (a *Archive) uploadRound(round uint64) error {
+	a.repairer.WaitUntilIdle()
+	stored, err := a.readPublishedRecord(round)
+	if err != nil || !a.isComplete(stored) {
+		return ignoreMissingData(err)
+	}
+	files, err := a.listLocalFiles(stored)
+	if err != nil || len(files) == 0 && !stored.HasUnusedObjects {
+		return err
+	}
+	bucket, ctx := a.bucket.Load(), objectstore.WithPacer(a.ctx, a.config.PaceUpload)
+	sizes, err := bucket.listObjects(ctx, round)
+	if err != nil {
+		return err
+	}
+	var uploads errgroup.Group
+	uploads.SetLimit(maxConcurrentUploads)
+	for _, entry := range files {
+		a.repairer.WaitUntilIdle()
+		mayExist := checkSizes(sizes, []protocol.ManifestEntry{entry}) == nil
+		uploads.Go(func() error { return a.uploadFile(ctx, bucket, round, entry, mayExist) })
+	}
+	if err := uploads.Wait(); err != nil {
+		return ignoreMissingData(err)
+	}
+	if stored.HasUnusedObjects {
+		if err := bucket.removeUnlistedObjects(ctx, stored, sizes); err != nil {
+			return err
+		}
+	}
+	if err := a.commitUpload(bucket, stored, files); err != nil {
+		return err
+	}
+	a.removeUnusedStorage(round)
+	return nil
+}
+
+func ignoreMissingData(err error) error {
+	if errors.Is(err, ErrUnavailable) {
+		return nil
+	}
+	return err
+}
+
+// listLocalFiles returns the files of stored that are on this operator's machines, and its input index.
+func (a *Archive) listLocalFiles(stored *record) ([]protocol.ManifestEntry, error) {
+	round, files := stored.Round.Round, slices.Clone(stored.Files)
+	if a.findBucket(stored) != nil {
+		names, _, err := a.listExternalFiles(round, files)
+		if err != nil {
+			return nil, err
+		}
+		files = slices.DeleteFunc(files, func(e protocol.ManifestEntry) bool { return slices.Contains(names, e.Name) })
+	}
+	if nodes, err := os.ReadFile(a.getFilePath(round, InputIndexName)); err == nil {
+		files = append(files, roundrecord.NewManifestEntry(InputIndexName, nodes))
+	}
+	return files, nil
+}
+
+// uploadFile has a worker upload a file that is in the Storage, which spares the coordinator's link.
+func (a *Archive) uploadFile(
+	ctx context.Context, bucket *Bucket, round uint64, entry protocol.ManifestEntry, mayExist bool,
+) error {
+	file, err := a.openCheckedFile(round, entry)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	// A directory may be mounted on the coordinator alone.
+	if _, isLocal := file.Source.Stored.(localFile); !isLocal && objectstore.IsBucket(bucket.settings.Location) {
+		if a.config.Storage.Upload(ctx, UploadRequest{bucket.settings, round, entry.Name, mayExist}) == nil {
+			return nil
+		}
+	}
+	return bucket.Upload(ctx, round, file, mayExist)
+}
+
+func (b *Bucket) removeUnlistedObjects(ctx context.Context, stored *record, sizes map[string]int64) error {
+	isUsed := map[string]bool{InputIndexName: true, getChunkHashesName(InputIndexName): true}
+	for _, entry := range stored.Files {
+		isUsed[entry.Name], isUsed[getChunkHashesName(entry.Name)] = true, true
+	}
+	var deletions errgroup.Group
+	deletions.SetLimit(maxConcurrentUploads)
+	for name := range sizes {
+		if !isUsed[name] {
+			deletions.Go(func() error { return b.store.Delete(ctx, b.getKey(stored.Round.Round, name)) })
+		}
+	}
+	return deletions.Wait()
+}
+
+// commitUpload records that bucket has the files of uploaded, and only then deletes the local ones of files.
+func (a *Archive) commitUpload(bucket *Bucket, uploaded *record, files []protocol.ManifestEntry) error {
+	round := uploaded.Round.Round
+	defer a.lockRecord(round).Unlock()
+	stored, err := a.readRecord(round)
+	if err != nil {
+		return err
+	} else if !slices.Equal(stored.Files, uploaded.Files) {
+		return errRecordChanged
+	}
+	stored.Bucket, stored.HasUnusedObjects = bucket.String(), false
+	if err := a.writeRecord(stored); err != nil {
+		return err
+	}
+	for _, entry := range files {
+		if err := os.Remove(a.getFilePath(round, entry.Name)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+	}
+	return nil
+}
+
+// checkUploadedRound returns nil if bucket lists each file of stored that is not local. It reads no object.
+func (a *Archive) checkUploadedRound(bucket *Bucket, stored *record) error {
+	round := stored.Round.Round
+	names, _, err := a.listExternalFiles(round, stored.Files)
+	if err != nil {
+		return err
+	}
+	sizes, err := bucket.listObjects(a.ctx, round)
+	if err != nil {
+		return err
+	}
+	isLocal := func(entry protocol.ManifestEntry) bool { return !slices.Contains(names, entry.Name) }
+	return checkSizes(sizes, slices.DeleteFunc(slices.Clone(stored.Files), isLocal))
+}
+
+// adoptUploadedRound completes a record that has been lost, or that names no bucket or another one, with
+// what this operator has uploaded earlier. It reads only small files, or the lists of a pruned round.
+func (a *Archive) adoptUploadedRound(bucket *Bucket, header protocol.SignedHeader) error {
+	sizes, err := bucket.listObjects(a.ctx, header.Round)
+	if err != nil {
+		return err
+	}
+	adopted := newRecord(header.Header)
+	if _, hasManifest := sizes[protocol.ManifestFile]; hasManifest {
+		err = a.readUploadedTranscript(bucket, adopted)
+	} else {
+		err = a.readUploadedLists(bucket, adopted)
+	}
+	if err == nil {
+		err = checkSizes(sizes, adopted.Files)
+	}
+	if err != nil {
+		return err
+	}
+	return a.updateRecord(header.Round, func(stored *record) error {
+		stored.Files, stored.TranscriptVersion, stored.Bucket = adopted.Files, adopted.TranscriptVersion, bucket.String()
+		if adopted.isCertified() {
+			stored.Round.SignedHeader, stored.Round.Shufflers = adopted.Round.SignedHeader, adopted.Round.Shufflers
+		}
+		return nil
+	})
+}
+
+func (a *Archive) readUploadedLists(bucket *Bucket, adopted *record) error {
+	for _, list := range getLists(adopted.Round.Header) {
+		entry, err := checkList(adopted.Round.Header, list, bucket.openObject(a.ctx, adopted.Round.Round, list.name))
+		if err != nil {
+			return err
+		}
+		adopted.setFile(entry)
+	}
+	return nil
+}
+
+// readUploadedTranscript trusts only this operator's own signature, which shows that it has checked the proofs.
+func (a *Archive) readUploadedTranscript(bucket *Bucket, adopted *record) error {
+	round := adopted.Round.Round
+	text, err := bucket.readObject(a.ctx, round, protocol.ManifestFile, protocol.MaxManifestSize)
+	if err != nil {
+		return err
+	}
+	manifest, err := protocol.ParseManifest(a.config.Network, text)
+	if err != nil {
+		return err
+	} else if manifest.Round != round || a.config.Signer.Sign(manifest.Statement()) != manifest.Signature {
+		return fmt.Errorf("%s is not this operator's manifest of round %d", protocol.ManifestFile, round)
+	}
+	adopted.Files, adopted.TranscriptVersion = manifest.Files, manifest.Version
+	adopted.setFile(roundrecord.NewManifestEntry(protocol.ManifestFile, text))
+	readFile := func(name string) ([]byte, error) {
+		entry, _ := adopted.findFile(name)
+		content, err := bucket.readObject(a.ctx, round, name, entry.Size)
+		if err == nil && roundrecord.NewManifestEntry(name, content) != entry {
+			err = fmt.Errorf("%s: %w", name, errDamaged)
+		}
+		return content, err
+	}
+	if text, err = readFile(protocol.HeaderFile); err != nil {
+		return err
+	}
+	header, err := protocol.ParseSignedHeader(text)
+	if err != nil {
+		return err
+	} else if err := checkSameHeader(adopted, header.Header); err != nil {
+		return err
+	}
+	if text, err = readFile(protocol.RecordsFile); err != nil {
+		return err
+	}
+	records, err := roundrecord.ParseTranscriptRecords(text)
+	adopted.Round.SignedHeader = header
+	adopted.Round.Shufflers = append(adopted.Round.Shufflers, records.ListShufflers()...)
+	return err
+}
