@@ -79,6 +79,6 @@ That model now allows each round 180 s from the previous one. The other models k
 
 ## Limits
 
-- P4 covers only crashes. The bound from the decision on rises from 132 s to 180 s with 13 shufflers. The search for the slowest round and the stored plans still use nine operators.
+- P4 covers only crashes. The bound from the decision on rises from 129 s to 173 s with 13 shufflers. The search for the slowest round and the stored plans still use nine operators.
 - Confirmations and early commits are still signed and sent, although a supermajority needs neither.
 - `network propose` still counts `release_delay` against the deadline of a new network, which is too strict here.
