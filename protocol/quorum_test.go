@@ -18,8 +18,10 @@ func TestThresholdIsMajorityOrAboveTwoThirds(t *testing.T) {
 		3: {2, 3}, 4: {3, 4}, 6: {4, 5, 6}, 9: {5, 7, 8, 9}, 12: {7, 9, 10, 11, 12}, 13: {7, 9, 10, 11, 12, 13},
 	} {
 		for threshold := -1; threshold <= operatorCount+1; threshold++ {
-			if err := protocol.ValidateThreshold(threshold, operatorCount); (err == nil) != slices.Contains(expected, threshold) {
-				t.Errorf("threshold %d of %d: error %v, expected only %v to be valid", threshold, operatorCount, err, expected)
+			err := protocol.ValidateThreshold(threshold, operatorCount)
+			if (err == nil) != slices.Contains(expected, threshold) {
+				t.Errorf("threshold %d of %d: error %v, expected only %v to be valid",
+					threshold, operatorCount, err, expected)
 			}
 		}
 	}
@@ -84,7 +86,10 @@ func TestSupermajorityNetworkVectors(t *testing.T) {
 		for _, testCase := range []struct {
 			threshold int
 			message   string
-		}{{0, "threshold 0"}, {count / 2, "more than two thirds"}, {count/2 + 1, "commitments"}, {count + 1, "more than two thirds"}} {
+		}{
+			{0, "threshold 0"}, {count / 2, "more than two thirds"},
+			{count/2 + 1, "commitments"}, {count + 1, "more than two thirds"},
+		} {
 			members := networkMembers{"threshold": json.RawMessage(fmt.Sprint(testCase.threshold))}
 			file.AddCase(fmt.Sprint("threshold set to ", testCase.threshold), members, false, testCase.message)
 		}
@@ -104,7 +109,8 @@ func signAcks(network *testnet.Network, header protocol.BatchHeader, slots []uin
 
 func TestSupermajorityReceiptVectors(t *testing.T) {
 	addCases := func(network *testnet.Network, file *receiptVectors) {
-		receipt, quorum := network.NewReceipts(network.NewBatch(2, network.GenerateSubmissions(7, 2)))[1], network.Quorum()
+		receipt := network.NewReceipts(network.NewBatch(2, network.GenerateSubmissions(7, 2)))[1]
+		quorum, majority := network.Quorum(), protocol.ComputeMajority(network.OperatorCount())
 		addCase := func(name, message string, slots ...uint64) {
 			receipt.Signatures = signAcks(network, receipt.Batch, slots)
 			file.AddCase(name, receipt, message == "", message)
@@ -112,8 +118,9 @@ func TestSupermajorityReceiptVectors(t *testing.T) {
 		for slot := range uint64(2) {
 			slots := slices.Repeat([]uint64{slot}, quorum)
 			addCase(fmt.Sprint("acks with slot ", slot), "", slots...)
-			addCase(fmt.Sprint("majority of acks with slot ", slot), "too few signers", slots[:network.OperatorCount()/2+1]...)
-			addCase(fmt.Sprint("only the last ack with slot ", 1-slot), "invalid signature", append(slots[1:], 1-slot)...)
+			addCase(fmt.Sprint("majority of acks with slot ", slot), "too few signers", slots[:majority]...)
+			addCase(fmt.Sprint("only the last ack with slot ", 1-slot), "invalid signature",
+				append(slots[1:], 1-slot)...)
 		}
 		addCase("acks with slot 2", "invalid signature", slices.Repeat([]uint64{2}, quorum)...)
 	}

@@ -24,7 +24,8 @@ func (w *world) offerTwoValuesWithCloses(sides ...machine.OperatorSet) {
 	observeSeals, relay := w.filterLink, w.getNode(2)
 	w.filterLink = func(sender, recipient int, message machine.Message) bool {
 		if sent, isClose := message.(agreement.Close); isClose && recipient == relay.index {
-			w.coalition.deliver(relay, w.getHonest(), 0, agreement.Close{Round: sent.Round, Signatures: sent.Signatures})
+			relayed := agreement.Close{Round: sent.Round, Signatures: sent.Signatures}
+			w.coalition.deliver(relay, w.getHonest(), 0, relayed)
 		}
 		return observeSeals(sender, recipient, message)
 	}
@@ -33,8 +34,10 @@ func (w *world) offerTwoValuesWithCloses(sides ...machine.OperatorSet) {
 // expectSplitVoteAndOneDecision requires that two operators voted differently in the first view of round 1.
 func (w *world) expectSplitVoteAndOneDecision(first, second int) {
 	slot := machine.GetSlot(newStatement(protocol.TypeVote, 1, 0, protocol.Hash{}))
-	votes := [2]protocol.Hash{w.checker.signedDigests[signerSlot{first, slot}], w.checker.signedDigests[signerSlot{second, slot}]}
-	w.expect(!votes[0].IsZero() && !votes[1].IsZero() && votes[0] != votes[1], "votes %v, expected two different ones", votes)
+	digests := w.checker.signedDigests
+	votes := [2]protocol.Hash{digests[signerSlot{first, slot}], digests[signerSlot{second, slot}]}
+	w.expect(!votes[0].IsZero() && !votes[1].IsZero() && votes[0] != votes[1],
+		"votes %v, expected two different ones", votes)
 	decisionCount := len(w.checker.getRound(1).decidedValues)
 	w.expect(decisionCount == 1, "%d decisions, expected 1", decisionCount)
 	w.checkOneInputSetReleased(1)
@@ -135,6 +138,7 @@ func TestLiarDelaysSupermajorityDecisionByDelta(t *testing.T) {
 		w.coalition.members, w.coalition.strategy = newSet(9), liar
 		latency := w.measureDecision(1, 1)
 		t.Logf("%s: decided %v after the cutoff", name, latency)
-		w.expect(delta <= latency && latency < 2*delta, "%s: decided after %v, expected %v to %v", name, latency, delta, 2*delta)
+		w.expect(delta <= latency && latency < 2*delta,
+			"%s: decided after %v, expected %v to %v", name, latency, delta, 2*delta)
 	}
 }
