@@ -11,7 +11,7 @@ import (
 )
 
 var (
-	markerPattern = regexp.MustCompile(`(?:knownbug\.ExpectFailure\([\w.]+,|await expectFailure\()\s*"([a-z0-9-]+)"`)
+	markerPattern = regexp.MustCompile(`knownbug\.ExpectFailure\([\w.]+,\s*"([a-z0-9-]+)"`)
 	linkPattern   = regexp.MustCompile(`\(\.\./journal/bugs/([a-z0-9-]+)\.md\)`)
 )
 
