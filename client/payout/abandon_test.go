@@ -174,7 +174,7 @@ func testPaidImportKeepsItsWithdrawalKey(t *testing.T, l *testLedger) {
 	after := l.cluster.PublishRound().Header
 	l.cluster.SetFaults(apitest.Faults{Intercept: apitest.DropConnection})
 	expectError(t, l.catchUp(l, payout.Options{After: &after}), client.ErrUnreachable)
-	statement := regexp.MustCompile("`([^`]* petrel_charges [^`]*submission_id = 'ID')`").FindSubmatch(cryptotest.Must(os.ReadFile("../../docs/payouts.md")))
+	statement := regexp.MustCompile("`([^`]* petrel_charges [^`]*submission_id = 'ID')`").FindSubmatch(cryptotest.Must(os.ReadFile("../../docs/payout-procedures.md")))
 	if statement == nil {
 		t.Fatal("the guide has no statement for a paid charge")
 	}
