@@ -17,7 +17,7 @@ groups:
           summary: The operator at {{ $labels.instance }} has restarted {{ $value }} times in an hour.
 
       - alert: PetrelOperatorHalted
-        expr: petrel_state{state="halted"} == 1
+        expr: petrel_state{state="halted"} == 1 unless on (instance) petrel_unready{reason="no_key_share"}
         for: 15s
         labels: {severity: critical}
         annotations:
@@ -39,6 +39,32 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: The successor network has opened, and refuses all submissions without the proof of its handover.
+
+      - alert: PetrelKeyRotationBlocked
+        expr: petrel_key_rotation_blocked == 1
+        labels: {severity: warning}
+        annotations:
+          summary: The last attempt to replace the encryption key has failed because of {{ $labels.blocker }}.
+
+      - alert: PetrelKeyOverdue
+        expr: petrel_key_age_seconds > 2 * petrel_key_epoch_seconds
+        labels: {severity: critical}
+        annotations:
+          summary: The encryption key has been in use for {{ $value | humanizeDuration }}.
+
+      - alert: PetrelKeyShareMissing
+        expr: petrel_key_share_missing == 1
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: The operator has lost its key share, and counts as down until a new key applies.
+
+      - alert: PetrelKeyShareFilesFailed
+        expr: petrel_key_share_files_failed == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: The operator cannot copy or erase a key share.
 
       - alert: PetrelRoundLate
         expr: petrel_unpublished_round_age_seconds > 180

@@ -18,7 +18,9 @@ func describeChanges(amendment protocol.Amendment) string {
 	marker := amendment.Marker()
 	addLine(marker == protocol.MinSizeMarker, "never decrypt fewer than min_round_size inputs")
 	addLine(marker == protocol.OnTimeMarker, "publish every on-time submission in its own round")
-	addLine(marker > protocol.OnTimeMarker, "start the rules of marker %d, which this release does not know", marker)
+	addLine(marker == protocol.KeyEpochMarker, "rotate the encryption key, which wallets of 0.4.0 and earlier cannot follow")
+	addLine(amendment.IsKeyAmendment(), "replace key %s by key %s", amendment.Key.Parent, amendment.Key.ID)
+	addLine(marker > protocol.LastKnownMarker, "start the rules of marker %d, which this release does not know", marker)
 	for _, issuer := range amendment.AddIssuers {
 		addLine(true, "add issuer %s", issuer)
 	}

@@ -40,6 +40,7 @@ of the operators has run "petrel operator approve" on the same draft.`,
 	finalRound := addRoundFlag(command, "final-round", "end the network after `ROUND`, without a successor")
 	successorPath := flags.String("successor", "", "end the network when the one in network `FILE` opens")
 	expiryRound := addRoundFlag(command, "expiry-round", "last `ROUND` that may adopt the amendment (default in seven days)")
+	shouldRotateKeys := flags.Bool("rotate-keys", false, "replace the encryption key at once and then every seven days; takes no other change")
 
 	command.RunE = func(*cobra.Command, []string) error {
 		network, err := loadNetwork()
@@ -59,6 +60,14 @@ of the operators has run "petrel operator approve" on the same draft.`,
 		if err != nil {
 			return markUsageError(err)
 		}
+		if *shouldRotateKeys {
+			if flags.NFlag() > 2 || flags.NFlag() == 2 && !flags.Changed("network") {
+				return newUsageError("--rotate-keys needs an amendment of its own")
+			} else if protocol.NewConfiguration(network).LatestSettings().HasKeyEpochs {
+				return newUsageError("--rotate-keys: the network has rotated its keys since its genesis")
+			}
+			changes = protocol.KeyEpochMarker.Amendment()
+		}
 		amendment, err := ceremony.DraftAmendment(network, changes, successor, time.Now())
 		if err != nil {
 			return markUsageError(err)
@@ -73,10 +82,13 @@ of the operators has run "petrel operator approve" on the same draft.`,
 			command.PrintErrf("Warning: unless an earlier amendment has changed the network file's settings, the operators will refuse this one: %v.\n", err)
 		}
 		draft := ceremony.NewDraft(network.ID, amendment)
-		deadline := network.Cutoff(amendment.ExpiryRound).Format(time.RFC3339)
-		command.PrintErrf("Amendment %s needs \"petrel operator approve\" by %d operators of network %s "+
-			"before round %d closes at %s:\n%s",
-			draft.Digest(), network.Quorum(), network.ID, amendment.ExpiryRound, deadline, describeChanges(amendment))
+		deadline := ""
+		if amendment.Marker() == 0 { // A marker never expires.
+			closingTime := network.Cutoff(amendment.ExpiryRound).Format(time.RFC3339)
+			deadline = fmt.Sprintf(" before round %d closes at %s", amendment.ExpiryRound, closingTime)
+		}
+		command.PrintErrf("Amendment %s needs \"petrel operator approve\" by %d operators of network %s%s:\n%s",
+			draft.Digest(), network.Quorum(), network.ID, deadline, describeChanges(amendment))
 		encoder := json.NewEncoder(command.OutOrStdout())
 		encoder.SetIndent("", "  ")
 		return encoder.Encode(draft)

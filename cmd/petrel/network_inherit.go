@@ -41,6 +41,13 @@ func inheritParameters(command *cobra.Command, parameters *protocol.Parameters, 
 		parameters.MaxRoundSize = settings.MaxRoundSize
 	}
 	inheritDurations(command, parameters, predecessor)
+	if !hasFlag("key-epoch-duration") {
+		parameters.KeyEpochDuration = 0 // The predecessor's wallets may be unable to follow a rotation.
+		if settings.HasKeyEpochs {
+			inherited := cmp.Or(predecessor.KeyEpochDuration, protocol.DefaultKeyEpochDuration)
+			parameters.KeyEpochDuration = max(inherited, protocol.MinEpochRoundCount*parameters.RoundDuration)
+		}
+	}
 	return nil
 }
 

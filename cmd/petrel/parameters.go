@@ -20,6 +20,8 @@ func addParameterFlags(command *cobra.Command, parameters *protocol.Parameters) 
 	flags.IntVar(&parameters.MaxRoundSize, "max-round-size", parameters.MaxRoundSize, "number of submissions with one label after which more are refused")
 	flags.DurationVar(&parameters.MaxMessageDelay, "max-message-delay", parameters.MaxMessageDelay, "assumed bound on the delay of a control message between honest operators")
 	flags.DurationVar(&parameters.ReleaseDelay, "release-delay", parameters.ReleaseDelay, "half the wait before decrypting a round that too few operators have confirmed (under seven of nine)")
+	flags.DurationVar(&parameters.KeyEpochDuration, "key-epoch-duration", parameters.KeyEpochDuration,
+		"time after which the operators replace the encryption key, such as 168h; at least 20 rounds, or 0 for never")
 	flags.BoolVar(&parameters.OpenAdmission, "open-admission", false, "admit submissions without an issuer signature, which lets anyone flood a round")
 	flags.Var((*publicKeyList)(&parameters.Issuers), "issuer", "public key of an issuer (repeatable)")
 }

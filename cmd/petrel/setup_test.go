@@ -88,7 +88,7 @@ func TestDraftAmendmentsAndSuccessor(t *testing.T) {
 
 	for expected, flags := range map[string][]string{
 		"the amendment changes nothing":             nil,
-		"the amendment is marker 3":                 {"--expiry-round", "9007199254740988"},
+		"the amendment is marker 4":                 {"--expiry-round", "9007199254740987"},
 		"final round 2 is too early":                {"--final-round", "2"},
 		"refuse port 10080":                         {"--api-url", "1=https://a.example:10080"},
 		"operator 4, expected 1 to 3":               {"--api-url", "4=http://d.example"},

@@ -34,6 +34,7 @@ type networkStatus struct {
 	DiskReplacement diskReplacement             `json:"disk_replacement"`
 	Operators       []operatorStatus            `json:"operators"`
 	Amendments      []protocol.AdoptedAmendment `json:"amendments,omitempty"`
+	Key             *keyStatus                  `json:"key,omitempty"`
 	connectedCount  int
 }
 
@@ -97,6 +98,7 @@ func summarizeStatus(source *client.Client, answers []client.OperatorStatus) (ne
 		}
 		status.Operators = append(status.Operators, operator)
 	}
+	status.Key = summarizeKey(source.Configuration(), openRound, status.Operators)
 	connected := findConnected(status.Operators)
 	connectedCount := connected.Len()
 	if status.ReadyCount == 0 {
@@ -144,6 +146,7 @@ func (s networkStatus) printTable(output io.Writer, network *protocol.Network) e
 	if s.FinalRound == 0 || s.OpenRound <= s.FinalRound {
 		fmt.Fprintf(table, "Round %d closes at %s.\n", s.OpenRound, formatClockTime(s.NextCutoff))
 	}
+	s.Key.printSummary(table, network)
 	for _, adopted := range s.Amendments {
 		fmt.Fprintf(table, "Amendment %s:\n%s", describeAdoptedRound(network, adopted.Round), describeChanges(adopted.Amendment))
 	}
@@ -160,6 +163,9 @@ func formatNotes(status *wire.Status) string {
 	}
 	if status.Transcripts != nil && status.Transcripts.BackfillCount > 0 {
 		notes = append(notes, fmt.Sprintf("fetching %d transcripts", status.Transcripts.BackfillCount))
+	}
+	if status.Key != nil && status.Key.Failure != nil {
+		notes = append(notes, "rotation failed: "+status.Key.Failure.Reason)
 	}
 	if status.EvidenceCount > 0 {
 		notes = append(notes, fmt.Sprintf("%d items of evidence", status.EvidenceCount))

@@ -13,6 +13,7 @@ import (
 	"petrel.example/petrel/internal/peer/transport"
 	"petrel.example/petrel/internal/service/archive"
 	"petrel.example/petrel/internal/service/replication"
+	"petrel.example/petrel/protocol"
 )
 
 const mirrorTimeout = 20 * time.Second
@@ -40,6 +41,7 @@ func (o *Operator) startReplication(
 	config replication.Config,
 ) *replication.Service {
 	config.Network, config.Client, config.Logger = o.network, peers, o.logger
+	config.GetConfiguration = func() *protocol.Configuration { return getStatus().Configuration }
 	config.IsBusy = func() bool { return len(getStatus().Rounds) > 0 && getStatus().HasQuorum }
 	config.GetFreeBytes, config.GetFreeEvidenceBytes = disks.GetBackfillBytes, disks.GetEvidenceBytes
 	config.GetQueueDelay = peers.GetScheduler().GetIncomingDelay

@@ -33,11 +33,9 @@ func (n *node) runHousekeeping(ctx context.Context) error {
 		status := n.loop.GetStatus()
 		updatePeerAddresses(n.transport, o.getOpenRound(), status)
 		if hasNetworkEnded(status) {
-			wasDestroyed := o.shareKey.isDestroyed.Load()
-			o.shareKey.destroyFile(o.logger)
-			if !wasDestroyed {
-				n.pool.RestartSessions(errKeyErased)
-			}
+			o.shareKey.destroyFile(o.logger, "the network has ended")
+		} else if status.Configuration.Keys().Find(status.PublishedRound+1).FirstLabel > 1 {
+			o.shareKey.destroyFile(o.logger, "the first key has been replaced")
 		}
 	}
 }

@@ -189,6 +189,7 @@ func (m *metrics) Collect(samples chan<- prometheus.Metric) {
 	}
 	o.collectPeers(n, status.Peers, samples)
 	n.collectPool(samples)
+	n.collectKey(status, samples)
 }
 
 func (o *Operator) collectPeers(n *node, peers []wire.PeerStatus, samples chan<- prometheus.Metric) {

@@ -26,12 +26,8 @@ const trafficReportInterval = 100 * time.Millisecond
 // mixingJob names the mixer's jobs in the operator's health.
 const mixingJob = "mix a round"
 
-func (n *node) startMixer() error {
+func (n *node) startMixer() (err error) {
 	o := n.operator
-	committee, err := roundrecord.DeriveCommittee(o.network)
-	if err != nil {
-		return err
-	}
 	if n.workFiles, err = bulk.NewStore(o.getDataPath(health.WorkName)); err != nil {
 		return err
 	}
@@ -41,7 +37,7 @@ func (n *node) startMixer() error {
 	n.mixer = mixer.New(mixer.Config{
 		CountDistinctRows:        n.countDistinctRows,
 		NetworkID:                o.network.ID,
-		Committee:                committee,
+		Keyring:                  n.keyring,
 		Client:                   n.transport,
 		OpenInputList:            n.inputSets.OpenList,
 		CreateTemporaryDirectory: n.workFiles.CreateTemporaryDirectory,
@@ -68,7 +64,10 @@ func (n *node) deliverMixerResult(result machine.Result) {
 
 // checkEvidence runs the auditors' check on evidence, and stores it if it holds.
 func (n *node) checkEvidence(ctx context.Context, evidence roundrecord.Evidence, directory string) (bool, error) {
-	err := verify.Evidence(ctx, n.operator.network, evidence.Encode(), os.DirFS(directory))
+	if err := n.attachKeyProof(&evidence); err != nil {
+		return false, err
+	}
+	err := verify.ConfiguredEvidence(ctx, n.loop.GetStatus().Configuration, evidence.Encode(), os.DirFS(directory))
 	if err == nil {
 		return true, n.archive.SaveEvidence(evidence, directory)
 	} else if _, isRefuted := errors.AsType[*verify.Failure](err); isRefuted {

@@ -26,6 +26,7 @@ import (
 	"petrel.example/petrel/internal/service/batchstore"
 	"petrel.example/petrel/internal/service/inputrows"
 	"petrel.example/petrel/internal/service/inputset"
+	"petrel.example/petrel/internal/service/keyring"
 	"petrel.example/petrel/internal/service/mixer"
 	"petrel.example/petrel/internal/service/replication"
 	"petrel.example/petrel/internal/store"
@@ -51,6 +52,7 @@ type node struct {
 	bodies      *batchstore.Locator
 	admission   *admission.Service
 	inputSets   *inputset.Service
+	keyring     *keyring.Service
 	mixer       *mixer.Mixer
 	workFiles   *bulk.Store
 	fileServer  bulk.Server
@@ -93,7 +95,7 @@ func (o *Operator) openNode(options store.Options) (_ *node, err error) {
 		Loop: n.loop, Disks: n.disks, Quorum: o.network.Quorum(), Clock: n.clock, Logger: o.logger,
 		HasLayout: n.hasLayout,
 	})
-	for _, start := range []func() error{n.startTransport, n.startArchive, n.startMixer, n.startAdmission, n.startPool} {
+	for _, start := range []func() error{n.startTransport, n.startKeyring, n.startArchive, n.startMixer, n.startAdmission, n.startPool} {
 		if err := start(); err != nil {
 			return nil, errors.Join(err, n.close())
 		}
@@ -223,7 +225,7 @@ func (n *node) startAdmission() (err error) {
 		GetClientKey:      api.GetClientKey,
 		GetReplyExtension: api.GetReplyExtension,
 		GetTime:           o.options.GetTime,
-		ReportEvidence:    n.archive.SaveBatchEvidence,
+		ReportEvidence:    n.saveBatchEvidence,
 		ReadRound:         n.readPublishedRound,
 		Logger:            o.logger,
 	})

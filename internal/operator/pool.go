@@ -2,7 +2,6 @@ package operator
 
 import (
 	"context"
-	"errors"
 	"net"
 	"slices"
 	"sync/atomic"
@@ -15,7 +14,6 @@ import (
 	"petrel.example/petrel/internal/peer/transport"
 	"petrel.example/petrel/internal/pool"
 	"petrel.example/petrel/internal/pool/membership"
-	"petrel.example/petrel/internal/roundrecord"
 	"petrel.example/petrel/internal/service/archive/parts"
 	"petrel.example/petrel/internal/worker"
 	"petrel.example/petrel/protocol"
@@ -27,17 +25,11 @@ const (
 	maxLayoutGap    = time.Second
 )
 
-var errKeyErased = errors.New("the operator has erased its key")
-
 // startPool runs after the coordinator's services have started, because each layout attaches to them.
-func (n *node) startPool() error {
+func (n *node) startPool() (err error) {
 	o, directory := n.operator, n.operator.options.Directory
-	committee, err := roundrecord.DeriveCommittee(o.network)
-	if err != nil {
-		return err
-	}
 	localWorker := worker.Services{
-		Network: o.network, Committee: committee, Files: n.workFiles, Server: &n.fileServer, Client: n.transport, Logger: o.logger,
+		Network: o.network, Operator: o.keys.Operator(), Files: n.workFiles, Server: &n.fileServer, Client: n.transport, Logger: o.logger,
 		Parts:      parts.Store{DataPath: o.getDataPath()},
 		WrapOutput: o.options.WrapOutput, WrapFileServer: o.options.WrapFileServer, MaxCachedRowCount: o.options.MaxCachedRowCount,
 	}
@@ -53,13 +45,10 @@ func (n *node) startPool() error {
 		Listener:          listener,
 		Members:           membership.MemberList(directory.GetPath(operatordir.WorkersName)),
 		AttachCoordinator: n.attachCoordinator,
-		AttachLocalWorker: func(layout *pool.Layout) (func(), error) {
-			return localWorker.Attach(layout, o.shareKey.keyShare)
-		},
+		AttachLocalWorker: localWorker.Attach,
 		LocalCapacity:     worker.GetCapacity(),
 		CreateSetup:       o.createWorkerSetup,
 		ListPeerAddresses: func() []membership.PeerAddress { return listPeerAddresses(o.getOpenRound(), n.loop.GetStatus()) },
-		EncodeKeyShare:    o.shareKey.encodeKeyShare,
 		HandOver:          n.handOverWorker,
 		CanResize:         n.canResizePool,
 		Logger:            o.logger,

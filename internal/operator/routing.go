@@ -10,6 +10,7 @@ import (
 	"petrel.example/petrel/internal/machine/publish"
 	"petrel.example/petrel/internal/machine/release"
 	"petrel.example/petrel/internal/machine/replica"
+	"petrel.example/petrel/internal/machine/rotation"
 	"petrel.example/petrel/internal/peer/transport"
 	"petrel.example/petrel/internal/roundrecord"
 )
@@ -41,9 +42,11 @@ func (n *node) startJob(spec machine.Job) {
 	case intake.BuildInputSet, intake.SubtractInputSet:
 		n.inputSets.Start(spec)
 	case job.PrepareShare, job.EncryptShare, job.CreateShare, job.CreateCheckShare:
-		if !n.operator.shareKey.isDestroyed.Load() {
+		if n.keyring.HasShare(spec.(interface{ GetTask() job.Task }).GetTask().Round) {
 			n.mixer.Start(spec.(job.Job))
 		}
+	case rotation.Job:
+		n.keyring.Start(spec)
 	case job.Job:
 		n.mixer.Start(spec)
 	case publish.PrepareTranscript, publish.WriteTranscript, publish.PublishRounds, publish.ReadHeaders, roundrecord.Evidence:

@@ -32,7 +32,7 @@ var (
 	errUnknownShareKey = errors.New("cannot tell which key share.key holds")
 )
 
-// shareKey is the operator's decryption secret and its file.
+// shareKey is the operator's share of the network's first key, and the file that decrypts it.
 type shareKey struct {
 	directory   *operatordir.Directory
 	networkID   protocol.Hash
@@ -61,14 +61,17 @@ func loadShareKey(directory *operatordir.Directory, network *protocol.Network, s
 		}
 		key.privateKey, err = directory.ReadShareKey()
 	}
-	if err != nil {
+	if errors.Is(err, fs.ErrNotExist) && protocol.NewConfiguration(network).LatestSettings().HasKeyEpochs {
+		key.isDestroyed.Store(true) // A rotation replaces the first key, if none has yet.
+		return key, nil
+	} else if err != nil {
 		return nil, err
 	}
 	key.keyShare, err = ceremony.RecoverKeyShare(network, self, key.privateKey)
 	return key, err
 }
 
-// encodeKeyShare returns the key share for a worker, or nil once the key is destroyed.
+// encodeKeyShare returns a new copy of the share of the first key, or nil once the key is destroyed.
 func (k *shareKey) encodeKeyShare() []byte {
 	if k.isDestroyed.Load() {
 		return nil
@@ -83,23 +86,24 @@ func hasNetworkEnded(status *replica.Status) bool {
 
 // destroyFile overwrites and removes share.key if that holds this network's key. After
 // an error of the disk, the next call tries again. Otherwise later calls do nothing.
-func (k *shareKey) destroyFile(logger *slog.Logger) {
+// cause starts each log message.
+func (k *shareKey) destroyFile(logger *slog.Logger, cause string) {
 	if k.isFileHandled {
 		return
 	}
 	k.isDestroyed.Store(true)
 	switch err := k.eraseFile(); {
 	case errors.Is(err, errOtherShareKey):
-		logger.Warn("the network has ended, and share.key is kept because it holds another key: delete the backups of this network's key")
+		logger.Warn(cause + ", and share.key is kept because it holds another key: delete the backups of this network's key")
 	case errors.Is(err, errUnknownShareKey):
-		logger.Error("the network has ended, but share.key is kept: delete it and its backups if it is this network's key", "error", err)
+		logger.Error(cause+", but share.key is kept: delete it and its backups if it is this network's key", "error", err)
 	case err != nil:
-		logger.Error("the network has ended, but share.key cannot be destroyed", "error", err)
+		logger.Error(cause+", but share.key cannot be destroyed", "error", err)
 		return
 	case keyfile.FindCredential(operatordir.ShareKeyName) != "":
-		logger.Error("the network has ended, but share.key is a systemd credential, which the operator cannot destroy: delete it and its backups, and restart")
+		logger.Error(cause + ", but share.key is a systemd credential, which the operator cannot destroy: delete it and its backups, and restart")
 	default:
-		logger.Warn("the network has ended and share.key is destroyed: delete its backups, and restart to clear it from memory")
+		logger.Warn(cause + " and share.key is destroyed: delete its backups, and restart to clear it from memory")
 	}
 	k.isFileHandled = true
 }

@@ -50,7 +50,7 @@ func TestOnlyTheEndedNetworksShareKeyIsErased(t *testing.T) {
 		os.WriteFile(path, test.content, 0o400)
 		var log strings.Builder
 		for range 2 {
-			key.destroyFile(slog.New(slog.NewTextHandler(&log, nil)))
+			key.destroyFile(slog.New(slog.NewTextHandler(&log, nil)), "the network has ended")
 		}
 		remaining, err := os.ReadFile(path)
 		if isKept := strings.Contains(test.expectedLog, "is kept"); isKept && !bytes.Equal(remaining, test.content) || !isKept && !os.IsNotExist(err) {
@@ -68,7 +68,7 @@ func TestErasureLeavesNoTemporaryCopyOfTheShareKey(t *testing.T) {
 	if err := keyfile.Generate(leftoverPath, keyfile.Share, ""); err != nil {
 		t.Fatal(err)
 	}
-	key.destroyFile(slog.New(slog.DiscardHandler))
+	key.destroyFile(slog.New(slog.DiscardHandler), "the network has ended")
 	if _, err := os.Stat(leftoverPath); !os.IsNotExist(err) {
 		t.Errorf("the copy remains: %v", err)
 	}

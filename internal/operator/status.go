@@ -28,6 +28,7 @@ func (o *Operator) getPublicStatus(n *node) wire.Status {
 		Peers:         make([]wire.PeerStatus, len(status.Peers)),
 		EvidenceCount: len(n.archive.GetEvidence()),
 		Workers:       n.listPublicWorkers(),
+		Key:           o.describeKey(status),
 		DiskFreeBytes: disk.FreeBytes,
 		DiskDaysLeft:  disk.DaysLeft,
 		Transcripts:   new(n.replication.GetTranscriptStatus()),

@@ -60,6 +60,7 @@ func (h *tickHandler) reportFaults(r *replica.Replica) {
 func (h *tickHandler) observeStatus(previous, status *replica.Status) {
 	n, o := h.node, h.node.operator
 	n.forgetLayoutLoss(previous, status)
+	o.logRotation(previous, status)
 	readiness := n.health.ObserveStatus(previous, status)
 	if hasLoss(status) && !hasLoss(previous) {
 		o.logLoss(lossRollback)

@@ -7,7 +7,6 @@ import (
 	"math"
 	"net/http"
 
-	"petrel.example/petrel/internal/crypto/decrypt"
 	"petrel.example/petrel/internal/machine/cascade/job"
 	"petrel.example/petrel/internal/peer/bulk"
 	"petrel.example/petrel/internal/peer/link"
@@ -24,8 +23,8 @@ import (
 
 // Services holds what a worker's services share across layouts, in a worker process or in the coordinator's.
 type Services struct {
-	Network   *protocol.Network
-	Committee *decrypt.Committee
+	Network  *protocol.Network
+	Operator int // The roster index.
 	// Files holds the work files of the current layout, which Server serves to peers.
 	Files  *bulk.Store
 	Server *bulk.Server
@@ -44,8 +43,8 @@ type Services struct {
 	MaxCachedRowCount int
 }
 
-// Attach starts the services of one layout. It is a membership.Attach. keyShare is nil once the key is erased.
-func (s *Services) Attach(layout *pool.Layout, keyShare *decrypt.KeyShare) (detach func(), err error) {
+// Attach starts the services of one layout. It is a membership.Attach.
+func (s *Services) Attach(layout *pool.Layout) (detach func(), err error) {
 	rows := inputrows.StartWorker(layout)
 	stopIntake := func() {}
 	if s.StartIntake != nil {
@@ -53,8 +52,8 @@ func (s *Services) Attach(layout *pool.Layout, keyShare *decrypt.KeyShare) (deta
 	}
 	mixWorker := mixer.StartWorker(layout, mixer.WorkerConfig{
 		NetworkID:         s.Network.ID,
-		Committee:         s.Committee,
-		KeyShare:          keyShare,
+		Quorums:           s.Network,
+		Operator:          s.Operator,
 		Files:             s.Files,
 		Downloader:        bulk.NewDownloader(s.Client, layout),
 		Parts:             s.Parts,

@@ -13,7 +13,6 @@ import (
 	"petrel.example/petrel/internal/platform/memorylimit"
 	"petrel.example/petrel/internal/pool"
 	"petrel.example/petrel/internal/pool/membership"
-	"petrel.example/petrel/internal/roundrecord"
 	"petrel.example/petrel/internal/service/archive/parts"
 	"petrel.example/petrel/internal/service/batchstore"
 	"petrel.example/petrel/internal/store"
@@ -23,7 +22,6 @@ import (
 // session is what a worker process runs while it is connected to its coordinator. It implements membership.Services.
 type session struct {
 	directory *operatordir.WorkerDirectory
-	operator  int
 	transport *transport.Transport
 	services  Services
 	intake    *intake
@@ -34,10 +32,6 @@ func startSession(directory *operatordir.WorkerDirectory, setup membership.Setup
 	network, err := protocol.ParseNetwork(setup.Network)
 	if err != nil {
 		return nil, fmt.Errorf("the coordinator's network file: %w", err)
-	}
-	committee, err := roundrecord.DeriveCommittee(network)
-	if err != nil {
-		return nil, err
 	}
 	files, err := bulk.NewStore(filepath.Join(directory.GetPath(operatordir.DataName), health.WorkName))
 	if err != nil {
@@ -58,9 +52,9 @@ func startSession(directory *operatordir.WorkerDirectory, setup membership.Setup
 	if err != nil {
 		return nil, fmt.Errorf("peer_listen: %w", err)
 	}
-	s := &session{directory: directory, operator: setup.Operator, transport: peers}
+	s := &session{directory: directory, transport: peers}
 	s.services = Services{
-		Network: network, Committee: committee, Files: files, Server: new(bulk.Server), Client: peers, Logger: logger,
+		Network: network, Operator: setup.Operator, Files: files, Server: new(bulk.Server), Client: peers, Logger: logger,
 		Parts: parts.Store{DataPath: directory.GetPath(operatordir.DataName)},
 	}
 	s.meter = newMeter(peers, setup.LANTraffic, directory.GetPath(operatordir.DataName))
@@ -79,24 +73,9 @@ func (s *session) AttachSession(mux *pool.Mux) {
 	s.intake.batches.ServeReads(mux)
 }
 
-func (s *session) AttachLayout(layout *pool.Layout, encodedKeyShare []byte) (func(), error) {
+func (s *session) AttachLayout(layout *pool.Layout) (func(), error) {
 	serveTraces(layout, s.meter)
-	if len(encodedKeyShare) == 0 {
-		return s.services.Attach(layout, nil)
-	}
-	keyShare, err := s.services.Committee.DecodeKeyShare(s.operator, encodedKeyShare)
-	if err != nil {
-		return nil, err
-	}
-	detach, err := s.services.Attach(layout, keyShare)
-	if err != nil {
-		keyShare.Wipe()
-		return nil, err
-	}
-	return func() {
-		detach()
-		keyShare.Wipe()
-	}, nil
+	return s.services.Attach(layout)
 }
 
 func (s *session) SetPeerAddresses(peers []membership.PeerAddress) {

@@ -84,7 +84,8 @@ func (k *KeyShare) proveSegment(segment *segment, elements, proof []byte) {
 // was verified. They leave memory only through WriteShare, and only for rows whose
 // points A_i are those of the list that WriteShare is given.
 type PreparedShare struct {
-	keyShare    *KeyShare
+	committee   *Committee
+	operator    int
 	start, end  int
 	rows        extent.Set // Those between start and end that the arrays hold.
 	firstColumn *blockpool.Array[group.CompactPoint]
@@ -99,7 +100,7 @@ func (k *KeyShare) PrepareShare(ctx context.Context, slice Slice, list *elgamal.
 		return nil, fmt.Errorf("decrypt: slice [%d, %d) is not a non-empty range", start, end)
 	}
 	segments := slice.newLayout(list)
-	prepared := &PreparedShare{keyShare: k, start: start, end: end, rows: segments.locateRows()}
+	prepared := &PreparedShare{committee: k.committee, operator: k.operator, start: start, end: end, rows: segments.locateRows()}
 	rowCount := int(prepared.rows.GetSize())
 	prepared.firstColumn = blockpool.NewArray[group.CompactPoint](rowCount)
 	prepared.elements = blockpool.NewArray[byte](rowCount * shareRowSize)
@@ -140,9 +141,10 @@ func (p *PreparedShare) getIndex(segment *segment) int {
 	return int(p.rows.Intersect(extent.NewSet(0, int64(segment.start))).GetSize())
 }
 
-// hasElements reports whether p was computed by keyShare from exactly segment.firstColumn.
+// hasElements reports whether p was computed by a copy of keyShare from exactly segment.firstColumn.
 func (p *PreparedShare) hasElements(keyShare *KeyShare, segment *segment) bool {
-	if p == nil || p.keyShare != keyShare || !p.rows.Contains(extent.Extent{Start: int64(segment.start), End: int64(segment.end)}) {
+	if p == nil || p.committee != keyShare.committee || p.operator != keyShare.operator ||
+		!p.rows.Contains(extent.Extent{Start: int64(segment.start), End: int64(segment.end)}) {
 		return false
 	}
 	firstColumn := make([]group.CompactPoint, segment.end-segment.start)

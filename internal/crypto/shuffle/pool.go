@@ -70,13 +70,24 @@ func fillChunks(ctx context.Context, table *group.BaseTable, chunks []*padChunk)
 // Pool holds precomputed pads for one key, at 672 bytes a row. No pad is used
 // twice. A Pool is safe for concurrent use.
 type Pool struct {
-	key    *elgamal.PublicKey
-	mutex  sync.Mutex
-	chunks []*padChunk // Of chunkRowCount rows each, possibly with missing columns.
+	key      *elgamal.PublicKey
+	mutex    sync.Mutex
+	isClosed bool
+	chunks   []*padChunk // Of chunkRowCount rows each, possibly with missing columns.
 }
 
 // NewPool returns an empty pool.
 func NewPool(key *elgamal.PublicKey) *Pool { return &Pool{key: key} }
+
+// Close releases the pads. The pool keeps none afterwards.
+func (p *Pool) Close() {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	for _, chunk := range p.chunks {
+		chunk.wipe()
+	}
+	p.chunks, p.isClosed = nil, true
+}
 
 // Grow precomputes the pads that the pool lacks for the rows of part and the generators of its
 // proof. It makes no exchange. Finished work survives cancellation.
@@ -91,6 +102,9 @@ func (p *Pool) Grow(ctx context.Context, part partition.Part) error {
 func (p *Pool) GrowPads(ctx context.Context, rowCount int) error {
 	p.mutex.Lock()
 	count := parallel.CountBlocks(rowCount, chunkRowCount)
+	if p.isClosed {
+		count = 0
+	}
 	for len(p.chunks) < count {
 		p.chunks = append(p.chunks, &padChunk{rowCount: chunkRowCount})
 	}
@@ -119,6 +133,9 @@ func (p *Pool) returnChunks(chunks []*padChunk) {
 		chunks = chunks[:last]
 	}
 	p.mutex.Lock()
-	defer p.mutex.Unlock()
 	p.chunks = slices.Insert(p.chunks, 0, chunks...)
+	isClosed := p.isClosed
+	if p.mutex.Unlock(); isClosed {
+		p.Close()
+	}
 }

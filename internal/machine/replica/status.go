@@ -54,6 +54,8 @@ type Status struct {
 
 	// JointKeys holds the commitments of the keys in use, except for the first, by key ID.
 	JointKeys map[protocol.Hash]protocol.JointKey
+	// LacksShare is set while the operator has no share of a key that an unpublished round has.
+	LacksShare bool
 	// RotationFailure is the last failed attempt to replace the latest key, or nil.
 	RotationFailure *rotation.Failure
 
@@ -101,6 +103,7 @@ func (r *Replica) GetStatus() Status {
 		Peers:               r.detector.GetPeers(),
 	}
 	status.JointKeys, status.RotationFailure = r.rotation.GetJointKeys(), r.rotation.GetFailure()
+	status.LacksShare = r.rotation.LacksShare()
 	status.HighestConfiguration = r.publisher.GetHighestConfiguration()
 	lastRound := min(max(status.ClosedRound, r.decidedRound), r.publishedRound+concurrentRoundCount, r.getLastRound())
 	for round := r.publishedRound + 1; round <= lastRound; round++ {

@@ -38,6 +38,7 @@ type Config struct {
 	Archive             string         `toml:"archive,omitempty" comment:"s3://BUCKET/PREFIX, or a directory, that takes all but the latest rounds. See docs/disks.md."`
 	Mirror              string         `toml:"mirror,omitempty" comment:"URL or directory of a mirror. A transcript is pruned only once that has it.\nWithout a mirror, an operator that keeps all transcripts must have it."`
 	ShouldPruneLastCopy bool           `toml:"prune_last_copy,omitempty" comment:"true prunes without either check. Rounds can then become unverifiable for good."`
+	ShareCopyDirectory  string         `toml:"share_copy_directory,omitempty" comment:"A directory on another disk, outside every backup, for a second copy of each key share. See docs/keys.md."`
 	LogLevel            slog.Level     `toml:"log_level" comment:"DEBUG, INFO, WARN or ERROR."`
 	LogFormat           string         `toml:"log_format" comment:"'text' for key=value lines, or 'json'."`
 	Peers               []string       `toml:"peers" comment:"Addresses to dial instead of the roster's, such as ['3=10.0.0.3:7200']."`

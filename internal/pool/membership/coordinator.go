@@ -47,8 +47,6 @@ type CoordinatorConfig struct {
 
 	CreateSetup       func(workerKey protocol.PublicKey) (Setup, error)
 	ListPeerAddresses func() []PeerAddress
-	// EncodeKeyShare returns a new copy of the key share, or nil once the key is erased.
-	EncodeKeyShare func() []byte
 	// CanResize reports whether ending a working layout would interrupt no round.
 	CanResize func() bool
 	// HandOver returns nil once the pool no longer needs the data of a leaving worker, which is in no layout.
@@ -135,15 +133,6 @@ func (c *Coordinator) Close() {
 	}
 	c.tasks.Wait()
 	c.layout.Load().stop(errStopped)
-}
-
-// RestartSessions makes every worker wipe what it has learned, and connect again.
-func (c *Coordinator) RestartSessions(cause error) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	for _, s := range c.sessions {
-		s.fail(cause)
-	}
 }
 
 func (c *Coordinator) reloadMembers() ([]Member, error) {

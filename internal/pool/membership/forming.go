@@ -176,8 +176,7 @@ func (c *Coordinator) formLayout(workers []*session) error {
 	}
 	err := m.attachServices(func(layout *pool.Layout) (func(), error) {
 		err := callWorkers(m, workers, func(ctx context.Context, index int) (pool.Empty, error) {
-			request := plan{m.Announcement, contacts, index, c.config.EncodeKeyShare()}
-			defer clear(request.KeyShare)
+			request := plan{m.Announcement, contacts, index}
 			return prepareMethod.Call(ctx, workers[index], request)
 		})
 		if err != nil {

@@ -1,7 +1,6 @@
 package membership
 
 import (
-	"bytes"
 	"context"
 	"crypto/ed25519"
 	"errors"
@@ -28,8 +27,6 @@ const (
 	gatherMethod   pool.Method[pool.Empty, []int] = "gather"
 	identifyMethod pool.Method[pool.Empty, int]   = "identify"
 )
-
-var testKeyShare = []byte("key share")
 
 type testPool struct {
 	*Coordinator
@@ -100,7 +97,6 @@ func startPool(t *testing.T) *testPool {
 		LocalCapacity:     Capacity{CoreCount: 1, MaxRowCount: 7},
 		CreateSetup:       func(protocol.PublicKey) (Setup, error) { return Setup{}, nil },
 		ListPeerAddresses: func() []PeerAddress { return nil },
-		EncodeKeyShare:    func() []byte { return bytes.Clone(testKeyShare) },
 		CanResize:         func() bool { return !p.isRoundRunning.Load() },
 		HandOver: func(ctx context.Context, id pool.WorkerID, worker pool.Member) error {
 			if layout := p.attached.Load(); layout != nil && slices.Contains(layout.WorkerIDs, id) {
@@ -138,16 +134,14 @@ type testWorker struct {
 	coreCount                  int
 	attachErr                  error
 	usedSeconds, freeDiskBytes atomic.Uint64
-	keyShare                   atomic.Pointer[[]byte] // The slice that the last layout got.
 	layout                     atomic.Pointer[pool.Layout]
 	stop                       func() error
 }
 
-func (w *testWorker) AttachLayout(layout *pool.Layout, keyShare []byte) (func(), error) {
-	if !bytes.Equal(keyShare, testKeyShare) || w.attachErr != nil {
+func (w *testWorker) AttachLayout(layout *pool.Layout) (func(), error) {
+	if w.attachErr != nil {
 		return nil, errors.Join(errors.New("cannot attach"), w.attachErr)
 	}
-	w.keyShare.Store(&keyShare)
 	w.layout.Store(layout)
 	_, err := attachTestWorker(layout)
 	return func() { w.layout.Store(nil) }, err
@@ -259,9 +253,6 @@ func TestWorkersJoinAndLeaveOnlyBetweenRounds(t *testing.T) {
 	layout = p.waitForLayout(first, second)
 	if capacity := p.GetCapacity(); capacity != (Capacity{4, 1333}) || layout.Endpoints[1].Weight != 3 {
 		t.Errorf("capacity %+v and endpoints %+v, expected 4 cores, 1333 rows and weights 1 and 3", capacity, layout.Endpoints)
-	}
-	if keyShare := *second.keyShare.Load(); len(bytes.Trim(keyShare, "\x00")) > 0 {
-		t.Error("the encoded key share is not wiped")
 	}
 
 	p.isRoundRunning.Store(true)

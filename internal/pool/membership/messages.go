@@ -68,7 +68,6 @@ type plan struct {
 	pool.Announcement
 	Contacts []contact
 	Index    int
-	KeyShare []byte
 }
 
 // The coordinator calls these on a session.

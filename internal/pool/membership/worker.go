@@ -26,8 +26,8 @@ const (
 type Services interface {
 	// AttachSession registers the handlers that a handover calls, outside any layout.
 	AttachSession(*pool.Mux)
-	// AttachLayout is an Attach. keyShare is empty once the operator has erased its key, and is wiped after the call.
-	AttachLayout(layout *pool.Layout, keyShare []byte) (detach func(), err error)
+	// AttachLayout is an Attach.
+	AttachLayout(layout *pool.Layout) (detach func(), err error)
 	SetPeerAddresses([]PeerAddress)
 	// GetReport leaves the LAN bytes out.
 	GetReport() Report
@@ -188,7 +188,6 @@ func (s *workerSession) probeContacts(ctx context.Context, contacts []contact) (
 }
 
 func (s *workerSession) prepareLayout(_ context.Context, request plan) (pool.Empty, error) {
-	defer clear(request.KeyShare)
 	s.layout.Load().stop(errors.New("the coordinator has formed another"))
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -202,12 +201,9 @@ func (s *workerSession) prepareLayout(_ context.Context, request plan) (pool.Emp
 		m.Workers, m.WorkerIDs = append(m.Workers, member), append(m.WorkerIDs, pool.WorkerID(worker.Key))
 	}
 	s.contacts = append([]contact{{s.Coordinator.Key, s.Coordinator.Address}}, request.Contacts[:request.Index]...)
-	err := m.attachServices(func(layout *pool.Layout) (func(), error) {
-		return s.services.AttachLayout(layout, request.KeyShare)
-	})
+	err := m.attachServices(s.services.AttachLayout)
 	s.layout.Store(m)
-	s.Logger.Info("layout started", "layout", m.ID, "index", m.Index, "worker_count", len(m.Workers),
-		"has_key_share", len(request.KeyShare) > 0)
+	s.Logger.Info("layout started", "layout", m.ID, "index", m.Index, "worker_count", len(m.Workers))
 	context.AfterFunc(m.Context, func() { s.Logger.Info("layout ended", "layout", m.ID, "cause", context.Cause(m.Context)) })
 	return pool.Empty{}, err
 }

@@ -9,19 +9,21 @@ import (
 	"petrel.example/petrel/internal/machine/cascade/job"
 	"petrel.example/petrel/internal/peer/bulk"
 	"petrel.example/petrel/internal/pool"
+	"petrel.example/petrel/protocol"
 )
 
 func TestCopiesGetNoPrecomputedPads(t *testing.T) {
 	const distinctCount = group.BlockPointCount / 4 // With its margin and the spare pads, this fits one chunk.
 	countChunks := func(rowCount int) int {
 		layout, views := pool.NewLocalLayouts(t.Context(), pool.Endpoint{Weight: 1})
-		w := StartWorker(views[0], WorkerConfig{Committee: cryptotest.DealKeys(3).Committee, Files: cryptotest.Must(bulk.NewStore(t.TempDir()))})
-		m := New(Config{CountDistinctRows: func() int { return distinctCount }})
+		keyring := FixedKeyring{cryptotest.DealKeys(3), 1}
+		w := StartWorker(views[0], WorkerConfig{Quorums: keyring, Files: cryptotest.Must(bulk.NewStore(t.TempDir()))})
+		m := New(Config{Keyring: keyring, CountDistinctRows: func() int { return distinctCount }})
 		defer m.Close()
 		m.SetLayout(layout)
 		m.Start(job.Precompute{RowCount: rowCount})
 		m.WaitForTasks()
-		return reflect.ValueOf(w.pads).Elem().FieldByName("chunks").Len()
+		return reflect.ValueOf(w.keys[protocol.Hash{}].pads).Elem().FieldByName("chunks").Len()
 	}
 	if actual, expected := countChunks(9*distinctCount), countChunks(distinctCount); actual != expected || expected == 0 {
 		t.Errorf("%d chunks of pads with nine copies and %d with one, expected the same positive count", actual, expected)

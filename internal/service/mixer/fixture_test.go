@@ -30,7 +30,10 @@ const rowCount, self = 24, 2
 
 const resultTimeout = 3 * time.Minute
 
-var keys = cryptotest.DealKeys(3)
+var (
+	keys    = cryptotest.DealKeys(3)
+	keyring = mixer.FixedKeyring{Keys: keys, Operator: self}
+)
 
 // fixture runs the jobs of round 1 on a real mixer, workers and stores, one at a time.
 type fixture struct {
@@ -61,7 +64,7 @@ func newFixture(t *testing.T) *fixture { return newPoolFixture(t, rowCount, pool
 func newPoolFixture(t *testing.T, rowCount int, endpoints ...pool.Endpoint) *fixture {
 	f := &fixture{T: t, rowCount: rowCount, results: make(chan machine.Result, 1), written: map[job.File][]*bytes.Buffer{}}
 	f.mixer = mixer.New(mixer.Config{
-		Committee:     keys.Committee,
+		Keyring:       keyring,
 		Deliver:       f.deliverResult,
 		ReportFailure: func(error) {},
 		ReportTraffic: func(int) {},
@@ -91,7 +94,7 @@ func (f *fixture) startLayout(endpoints ...pool.Endpoint) {
 		archived.Register(view.Mux)
 		workers = append(workers, mixer.StartWorker(view, mixer.WorkerConfig{
 			Parts: archived, Downloader: bulk.NewDownloader(sourceClient{fixture: f}, view),
-			Committee: keys.Committee, KeyShare: keys.Shares[self-1], Files: f.stores[index], Logger: f.mixer.Logger,
+			Quorums: keyring, Operator: self, Files: f.stores[index], Logger: f.mixer.Logger,
 			WrapOutput: func(file job.File, stored io.Writer) io.Writer {
 				f.mutex.Lock()
 				defer f.mutex.Unlock()

@@ -14,7 +14,6 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"petrel.example/petrel/internal/crypto/decrypt"
 	"petrel.example/petrel/internal/machine"
 	"petrel.example/petrel/internal/machine/cascade/job"
 	"petrel.example/petrel/internal/peer/bulk"
@@ -29,7 +28,7 @@ var errNoLayout = errors.New("no worker is connected")
 // Config holds the dependencies of a Mixer. All fields but CountDistinctRows are required.
 type Config struct {
 	NetworkID protocol.Hash
-	Committee *decrypt.Committee
+	Keyring   Keyring
 	// Client sends the probes.
 	Client bulk.DuplexClient
 	// OpenInputList gives the workers their rows of the input set with root, until release is called.
@@ -66,6 +65,8 @@ type Mixer struct {
 	rounds           map[uint64]*round
 	precompute       precomputeRequest // RowCount is 0 during a round.
 	cancelPrecompute context.CancelFunc
+	// startedRound is the last round that has been opened or discarded. Pads are prepared for the next.
+	startedRound uint64
 }
 
 // New returns an idle mixer, whose jobs fail until SetLayout.
@@ -86,6 +87,7 @@ func New(config Config) *Mixer {
 // SetLayout gives all later jobs to the workers of layout, which have called StartWorker. The
 // previous layout has ended, and its files and secrets count as lost.
 func (m *Mixer) SetLayout(layout *pool.Layout) {
+	m.serveKeys(layout)
 	progressMethod.Handle(layout.Mux, m.receiveProgress)
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
@@ -109,6 +111,7 @@ func (m *Mixer) Start(spec job.Job) {
 	defer m.mutex.Unlock()
 	switch spec := spec.(type) {
 	case job.OpenInput:
+		m.startedRound = max(m.startedRound, spec.Round)
 		m.cancelPrecompute()
 		m.precompute = precomputeRequest{LastRowCount: spec.Output.RowCount}
 		startJob(m, spec, (*round).openInput)
@@ -174,6 +177,7 @@ func (m *Mixer) openRound(number uint64) *round {
 }
 
 func (m *Mixer) discardRounds(lastRound uint64) {
+	m.startedRound = max(m.startedRound, lastRound)
 	for number, r := range m.rounds {
 		if number <= lastRound {
 			r.cancel()

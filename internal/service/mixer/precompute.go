@@ -16,6 +16,7 @@ import (
 // This file prepares pads, files and memory for the open round.
 
 type precomputeRequest struct {
+	Round        uint64
 	RowCount     int
 	LastRowCount int // Of the latest round.
 }
@@ -37,7 +38,7 @@ func (m *Mixer) startPrecompute() {
 		return
 	}
 	ctx, cancel := context.WithCancel(m.ctx)
-	m.cancelPrecompute = cancel
+	m.cancelPrecompute, m.precompute.Round = cancel, m.startedRound+1
 	notifyWorkers(ctx, m, precomputeMethod, m.precompute) // After a cancellation, the round does what is left.
 }
 
@@ -59,17 +60,21 @@ func (w *Worker) precomputeRange(ctx context.Context, request precomputeRequest)
 	if rowCount == 0 {
 		return pool.Empty{}, nil
 	}
+	key, err := w.fetchKey(ctx, request.Round)
+	if err != nil {
+		return pool.Empty{}, err
+	}
 	ctx = w.withLowPriority(ctx, backgroundNiceness)
 	// A loop of one task moves the serial work to a background thread.
 	return pool.Empty{}, parallel.For(ctx, 1, func(int, int) error {
-		w.pads.Grow(ctx, part)
+		key.pads.Grow(ctx, part)
 		w.reserveFiles(ctx, part)
 		switch {
 		case ctx.Err() != nil:
 		case w.hasFullCache(rowCount):
 			blockpool.Reserve(ctx, rowCount*fullCacheReserveRowSize)
 			// Spare pads serve a second attempt at once, or else the next round.
-			w.pads.GrowPads(ctx, 2*rowCount)
+			key.pads.GrowPads(ctx, 2*rowCount)
 		case hasLastListCache(rowCount):
 			blockpool.Reserve(ctx, rowCount*lastListReserveRowSize)
 		}
@@ -79,7 +84,7 @@ func (w *Worker) precomputeRange(ctx context.Context, request precomputeRequest)
 
 // reserveFiles takes the page faults of the files that part has in a round without failures.
 func (w *Worker) reserveFiles(ctx context.Context, part partition.Part) {
-	operatorCount := w.Committee.CountOperators()
+	operatorCount := w.Quorums.OperatorCount()
 	sliceRowCount := part.RowCount/operatorCount + 1
 	listFiles := func(kind job.FileKind, rowCount, count int) []job.File {
 		return slices.Repeat([]job.File{{Kind: kind, RowCount: rowCount, Operator: 1}}, count)

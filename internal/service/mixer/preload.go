@@ -53,7 +53,7 @@ func (r *workerRound) isSkippedByVerifier(file job.File) bool {
 	if file.Kind == job.ListFile {
 		return file.Operator == 0 && (file == r.shuffledFile || !r.wasHintMissing.Load())
 	}
-	return file.Operator == r.KeyShare.GetOperator() || file.Operator == r.shuffledFile.Operator
+	return file.Operator == r.Operator || file.Operator == r.shuffledFile.Operator
 }
 
 // releaseVerifiedColumns recycles the decoded points that only a chain's verifier reads.

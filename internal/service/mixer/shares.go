@@ -140,6 +140,11 @@ func (w *Worker) openPreparedShare(list *workFile, slice decrypt.Slice) *prepare
 }
 
 func (t rangeTask) prepareShare(ctx context.Context, request sliceRequest) (pool.Empty, error) {
+	keyShare, err := t.fetchKeyShare(ctx)
+	if err != nil {
+		return pool.Empty{}, err
+	}
+	defer keyShare.Wipe()
 	list, slice := t.openSlice(request)
 	prepared, columnSize := t.openPreparedShare(list, slice), list.Size/elgamal.ColumnCount
 	return pool.Empty{}, t.runInBackground(ctx, list, columnSize, func(ctx context.Context) {
@@ -147,12 +152,17 @@ func (t rangeTask) prepareShare(ctx context.Context, request sliceRequest) (pool
 		defer prepared.mutex.Unlock()
 		if !prepared.isTaken && prepared.share == nil {
 			// After an error, writeShare does the work.
-			prepared.share, _ = t.KeyShare.PrepareShare(ctx, slice, list.columns)
+			prepared.share, _ = keyShare.PrepareShare(ctx, slice, list.columns)
 		}
 	})
 }
 
 func (t rangeTask) writeShare(ctx context.Context, request shareRequest) (pool.Empty, error) {
+	keyShare, err := t.fetchKeyShare(ctx)
+	if err != nil {
+		return pool.Empty{}, err
+	}
+	defer keyShare.Wipe()
 	list, slice := t.openSlice(request.Rows)
 	output, share := t.openFile(request.Output).writer, t.openPreparedShare(list, slice).take()
 	defer t.goroutines.Go(share.Discard)
@@ -162,13 +172,18 @@ func (t rangeTask) writeShare(ctx context.Context, request shareRequest) (pool.E
 	t.shareMutex.Lock()
 	defer t.shareMutex.Unlock()
 	if request.Key == nil {
-		return pool.Empty{}, t.KeyShare.WriteShare(ctx, slice, list.columns, share, output)
+		return pool.Empty{}, keyShare.WriteShare(ctx, slice, list.columns, share, output)
 	}
-	err := t.KeyShare.WriteEncryptedShare(ctx, slice, list.columns, share, *request.Key, output)
+	err = keyShare.WriteEncryptedShare(ctx, slice, list.columns, share, *request.Key, output)
 	return pool.Empty{}, rejectInvalidList(err, list.Name)
 }
 
 func (t rangeTask) createCheckShare(ctx context.Context, request checkShareRequest) ([]byte, error) {
+	keyShare, err := t.fetchKeyShare(ctx)
+	if err != nil {
+		return nil, err
+	}
+	defer keyShare.Wipe()
 	list, slice := t.openSlice(request.Rows)
-	return t.KeyShare.CreateCheckShare(ctx, slice, list.columns, request.PlaintextHash)
+	return keyShare.CreateCheckShare(ctx, slice, list.columns, request.PlaintextHash)
 }

@@ -51,6 +51,10 @@ func (r *workerRound) discardSecrets() {
 }
 
 func (t rangeTask) shuffleList(ctx context.Context, request shuffleRequest) (pool.Empty, error) {
+	key, err := t.getKey(ctx)
+	if err != nil {
+		return pool.Empty{}, err
+	}
 	input, output, columnA := t.openFile(request.Input), t.openFile(request.Output), t.openFile(request.ColumnA)
 	t.mutex.Lock()
 	t.shuffledFile = input.Name
@@ -70,7 +74,7 @@ func (t rangeTask) shuffleList(ctx context.Context, request shuffleRequest) (poo
 	// Each job takes fresh secrets, so no pad or permutation serves two inputs.
 	t.discardSecrets()
 	t.shuffleJob = t.job
-	shuffler, err := t.pads.NewShuffler(ctx, t.part)
+	shuffler, err := key.pads.NewShuffler(ctx, t.part)
 	if err != nil {
 		return pool.Empty{}, err
 	}

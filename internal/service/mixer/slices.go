@@ -33,6 +33,10 @@ func (r *round) combineSlice(spec job.CombineSlice) work {
 }
 
 func (t rangeTask) combineSlice(ctx context.Context, request combineRequest) (pool.Empty, error) {
+	key, err := t.getKey(ctx)
+	if err != nil {
+		return pool.Empty{}, err
+	}
 	ctx = parallel.WithNiceness(ctx, combinerNiceness)
 	list, slice := t.openSlice(request.Rows)
 	shares := make([]decrypt.Share, len(request.Shares))
@@ -50,7 +54,7 @@ func (t rangeTask) combineSlice(ctx context.Context, request combineRequest) (po
 		}
 	}
 	defer t.addPipelineStage(output, inputs...)()
-	err := t.Committee.CombineSlice(ctx, slice, list.columns, shares, output.writer)
+	err = key.committee.CombineSlice(ctx, slice, list.columns, shares, output.writer)
 	return pool.Empty{}, rejectInvalidSlice(err, request.Output.Name)
 }
 
@@ -68,12 +72,16 @@ func rejectInvalidSlice(err error, plaintexts job.File) error {
 func (r *round) checkSlice(spec job.CheckSlice) work {
 	list, plaintexts := r.openFile(spec.List.GetFile()), r.openFile(spec.File)
 	return func(ctx context.Context) (_ job.Done, err error) {
+		key, err := r.Keyring.FindKey(r.number)
+		if err != nil {
+			return job.Done{}, err
+		}
 		row := plaintexts.checkRow.Load()
 		if row == nil || len(spec.Shares) == 0 {
 			row, err = r.computeCheckRow(ctx, spec.Plaintexts, list, plaintexts)
 		}
 		if err == nil && len(spec.Shares) > 0 {
-			err = r.Committee.VerifyCheckRow(row, roundrecord.DecryptedSlice{Shares: spec.Shares}.ListShareData())
+			err = key.Committee.VerifyCheckRow(row, roundrecord.DecryptedSlice{Shares: spec.Shares}.ListShareData())
 			if err == nil {
 				r.goroutines.Go(func() { r.getSplitters(r.ctx, []*poolFile{plaintexts}) }) // SortOutputs repeats a failed call.
 			}

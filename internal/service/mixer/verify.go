@@ -94,12 +94,12 @@ func (r *round) addProof(spec job.AddProof) {
 	}
 }
 
-func (t rangeTask) openVerifier(request chainRequest) *shuffle.Verifier {
+func (t rangeTask) openVerifier(key *workerKey, request chainRequest) *shuffle.Verifier {
 	first, last, hint := t.openFile(request.FirstList), t.openFile(request.LastList), t.openFile(request.Hint)
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if t.verifiers[t.job] == nil {
-		verifier := shuffle.NewVerifier(t.Committee.GetPublicKey(), request.Chain, t.part, first.columns, last.columns)
+		verifier := shuffle.NewVerifier(key.committee.GetPublicKey(), request.Chain, t.part, first.columns, last.columns)
 		if t.wasHintMissing.Store(hint == nil); hint != nil {
 			verifier.GetHint = func() *shuffle.Hint { return t.findHint(first, hint) }
 		}
@@ -116,6 +116,10 @@ func (t rangeTask) closeVerifier(context.Context, pool.Empty) (pool.Empty, error
 }
 
 func (t rangeTask) verifyStage(ctx context.Context, request stageRequest) (pool.Empty, error) {
+	key, err := t.getKey(ctx)
+	if err != nil {
+		return pool.Empty{}, err
+	}
 	stage := request.Record.NewStage(t.openFile(request.Proof).openReader(t.ctx), nil, nil)
 	if columnA := t.openFile(request.ColumnA); columnA != nil {
 		stage.A, stage.B = columnA.columns, t.openFile(request.ColumnB).columns
@@ -125,12 +129,16 @@ func (t rangeTask) verifyStage(ctx context.Context, request stageRequest) (pool.
 		stage.InputPoints, stage.OutputPoints = t.proof.InputPoints, t.proof.OutputPoints
 	}
 	t.mutex.Unlock()
-	err := t.openVerifier(request.Verifier).AddStage(t.withLowPriority(ctx, verifierNiceness), stage)
+	err = t.openVerifier(key, request.Verifier).AddStage(t.withLowPriority(ctx, verifierNiceness), stage)
 	return pool.Empty{}, rejectInvalidStage(err)
 }
 
 func (t rangeTask) finishVerifier(ctx context.Context, request chainRequest) (pool.Empty, error) {
-	err := t.openVerifier(request).Finish(t.withLowPriority(ctx, verifierNiceness))
+	key, err := t.getKey(ctx)
+	if err != nil {
+		return pool.Empty{}, err
+	}
+	err = t.openVerifier(key, request).Finish(t.withLowPriority(ctx, verifierNiceness))
 	if err == nil {
 		t.goroutines.Go(t.releaseVerifiedColumns)
 	}

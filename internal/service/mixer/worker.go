@@ -10,7 +10,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"petrel.example/petrel/internal/crypto/decrypt"
 	"petrel.example/petrel/internal/crypto/elgamal"
 	"petrel.example/petrel/internal/crypto/shuffle"
 	"petrel.example/petrel/internal/machine/cascade/job"
@@ -31,8 +30,8 @@ const discardMethod pool.Method[uint64, pool.Empty] = "mixer.discard"
 // WorkerConfig holds the dependencies of a Worker. All fields but WrapOutput and MaxCachedRowCount are required.
 type WorkerConfig struct {
 	NetworkID protocol.Hash
-	Committee *decrypt.Committee
-	KeyShare  *decrypt.KeyShare
+	Quorums   protocol.QuorumSystem
+	Operator  int // The roster index.
 	// Files is empty at the start. The caller resets it after Close.
 	Files      *bulk.Store
 	Downloader *bulk.Downloader
@@ -52,7 +51,6 @@ type Worker struct {
 	WorkerConfig
 	layout     *pool.Layout
 	mailbox    *pool.Mailbox
-	pads       *shuffle.Pool
 	goroutines sync.WaitGroup
 	fetches    sync.Map // From pool.JobID to *runningFetch.
 	// pipelineStages has the *pipelineStage of each running shuffle and combination as a key.
@@ -69,6 +67,7 @@ type Worker struct {
 
 	mutex          sync.Mutex
 	rounds         map[uint64]*workerRound
+	keys           map[protocol.Hash]*workerKey // By key ID.
 	discardedRound uint64
 }
 
@@ -79,7 +78,7 @@ func StartWorker(layout *pool.Layout, config WorkerConfig) *Worker {
 		WorkerConfig: config,
 		layout:       layout,
 		mailbox:      pool.NewMailbox(layout),
-		pads:         shuffle.NewPool(config.Committee.GetPublicKey()),
+		keys:         map[protocol.Hash]*workerKey{},
 		rounds:       map[uint64]*workerRound{},
 	}
 	discardMethod.Handle(layout.Mux, w.discardRounds)
@@ -131,6 +130,7 @@ type workerRound struct {
 	number uint64
 	ctx    context.Context
 	cancel context.CancelFunc
+	key    atomic.Pointer[workerKey] // Nil until getKey.
 
 	// Worker.mutex guards these.
 	files        map[uint64]*workFile // By version.

@@ -131,7 +131,8 @@ func (s *Service) adoptEvidence(peer int, key archive.EvidenceKey) error {
 	}
 	s.backfill.verifyMutex.Lock()
 	defer s.backfill.verifyMutex.Unlock()
-	if err := verify.Evidence(s.newVerificationContext(), s.config.Network, evidence.Encode(), os.DirFS(directory)); err != nil {
+	err = verify.ConfiguredEvidence(s.newVerificationContext(), s.config.GetConfiguration(), evidence.Encode(), os.DirFS(directory))
+	if err != nil {
 		return err
 	}
 	return s.config.Archive.SaveEvidence(evidence, directory)

@@ -24,6 +24,8 @@ type Config struct {
 	Archive *archive.Archive
 	Network *protocol.Network
 	Client  bulk.Client
+	// GetConfiguration returns the amendments, which the check of evidence needs. The default has none.
+	GetConfiguration func() *protocol.Configuration
 	// ListPeers returns the peers to download from, in order of preference.
 	ListPeers func() []int
 	// IsBusy reports whether a round is in progress. Backfill waits while it is.
@@ -63,6 +65,9 @@ type Service struct {
 
 // Start becomes the repairer of config.Archive, and starts the background work of both.
 func Start(config Config) *Service {
+	if config.GetConfiguration == nil {
+		config.GetConfiguration = func() *protocol.Configuration { return protocol.NewConfiguration(config.Network) }
+	}
 	s := &Service{
 		config:           config,
 		listQueue:        newRepairQueue(),

@@ -124,7 +124,7 @@ func TestWorkerIsRefusedWithTheCause(t *testing.T) {
 	}
 }
 
-func TestWorkersLoseTheKeyShareWhenTheNetworkEnds(t *testing.T) {
+func TestPoolDestroysTheKeyShareWhenTheNetworkEnds(t *testing.T) {
 	c := startCluster(t, 1)
 	finalRound, draftPath := c.Client.GetOpenRound()+protocol.AmendmentDelay+2, filepath.Join(t.TempDir(), "draft.json")
 	draft := runPetrel(t, 0, "network", "amend", "--network", c.GetNetworkPath(), "--final-round", fmt.Sprint(finalRound))
@@ -133,12 +133,7 @@ func TestWorkersLoseTheKeyShareWhenTheNetworkEnds(t *testing.T) {
 		runPetrel(t, 0, "operator", "approve", "--dir", c.GetOperatorDirectory(operator), draftPath)
 	}
 	load := c.StartIssuerLoad(clustertest.NewWorkload(), c.IssuerKey, finalRound)
-	c.WaitUntil(func() error {
-		if log := string(c.ReadProcessLog(c.ListWorkers()[0])); !strings.HasSuffix(log, "has_key_share=false\n") {
-			return fmt.Errorf("the worker's latest layout has the key share:\n%s", log)
-		}
-		return nil
-	})
+	c.WaitForLog("share.key is destroyed", 1)
 	waitForStates(c, 1, wire.WorkerActive)
 	c.VerifyTranscript(1, finalRound)
 	load.Finish()

@@ -128,3 +128,38 @@ tests:
         exp_alerts:
           - exp_labels: {instance: full, severity: warning}
             exp_annotations: {summary: 2 rounds have only one copy on the workers.}
+
+  - name: key epochs
+    interval: 1m
+    input_series:
+      - {series: 'petrel_state{instance="replaced", state="halted"}', values: 1x10}
+      - {series: 'petrel_unready{instance="replaced", reason="no_key_share"}', values: 1x10}
+      - {series: 'petrel_key_share_missing{instance="replaced"}', values: 1x10}
+      - {series: 'petrel_key_share_files_failed{instance="replaced"}', values: 1x10}
+      - {series: 'petrel_key_rotation_blocked{instance="replaced", blocker="a"}', values: 1x10}
+      - {series: 'petrel_key_rotation_blocked{instance="replaced", blocker="b"}', values: 0x10}
+      - {series: 'petrel_key_epoch_seconds{instance="replaced"}', values: 3600x10}
+      - {series: 'petrel_key_age_seconds{instance="replaced"}', values: 6660+60x10}
+    alert_rule_test:
+      - {alertname: PetrelOperatorHalted, eval_time: 10m, exp_alerts: []}
+      - {alertname: PetrelKeyOverdue, eval_time: 9m, exp_alerts: []}
+      - alertname: PetrelKeyOverdue
+        eval_time: 10m
+        exp_alerts:
+          - exp_labels: {instance: replaced, severity: critical}
+            exp_annotations: {summary: The encryption key has been in use for 2h 1m 0s.}
+      - alertname: PetrelKeyRotationBlocked
+        eval_time: 10m
+        exp_alerts:
+          - exp_labels: {instance: replaced, blocker: a, severity: warning}
+            exp_annotations: {summary: The last attempt to replace the encryption key has failed because of a.}
+      - alertname: PetrelKeyShareMissing
+        eval_time: 10m
+        exp_alerts:
+          - exp_labels: {instance: replaced, severity: warning}
+            exp_annotations: {summary: "The operator has lost its key share, and counts as down until a new key applies."}
+      - alertname: PetrelKeyShareFilesFailed
+        eval_time: 10m
+        exp_alerts:
+          - exp_labels: {instance: replaced, severity: warning}
+            exp_annotations: {summary: The operator cannot copy or erase a key share.}
