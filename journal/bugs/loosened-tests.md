@@ -35,8 +35,8 @@ Times are simulated. "Read" means that the test's source was read, and its old f
 | The copy test repeats an attempt whose label has expired | Read: that could hide a fault that shows in only some attempts. Run: `faulttest.TestExactCopiesGiveOneOutputInTheFirstAttempt` takes the same steps with stepped clocks and three operators, and repeats none. | Covered by a new test |
 | Unreproduced failures of `TestCatchUpAfterManyRounds` and `TestRestoreFromBackupUnderLoad` | Read: neither test's limit changed. The suspected cause of the first, backfill at a low priority, [is gone and has a test](backfill-freezes-process.md). The second is the row on `submitPayload`. | Not reproduced |
 | The forced order of the unsigned-list test | Read: it forces the redo that its assertions are about. In the other order there is no second list to compare. | As strict |
-| The later injection of `FuzzPeerMessage` | Read: no frame arrives before the proposal, and no header before the decision. The model's signatures can be forged, so an earlier frame could certify anything. | Open |
+| The later injection of `FuzzPeerMessage` | Read: no frame arrives before the proposal, and no header before the decision. The model's signatures can be forged, so an earlier frame could certify anything. | An expected failure in `TestFramesBeforeTheProposalDoNotStopTheRound` |
 | Stale runs of 100,000 seeds and of the whole race suite; rules with only a unit test; Windows | Not repeated for this release | Open |
-| The scenario `early restarts do not readmit blocked operators`, which fb4cd88 gave another seed and slower restarts | Run: the first form is unpublished after 180 s, by [an open bug](restarts-in-turn-block-round.md). | An expected failure in `TestReplacedScenarioMeetsItsLimit` |
+| The scenario `early restarts do not readmit blocked operators`, which fb4cd88 gave another seed and slower restarts | Run: the first form meets its limit since [operators store their link rate](restarts-in-turn-block-round.md). | Restored, as the scenario `restarted operators remember their link rate` |
 | The stolen-key procedure | Read: `opstest` runs a handover that replaces one identity key, and the replacement of an issuer, in separate tests. Run: an independent model tester did both together once, without a thief, alerts or a payout worker. | Open as a whole |
 | `TestCoordinatorMovesUnder100BytesARow` has a round of 60 s instead of 20 s | Changed after a failure at 185.9 bytes a row, and not reviewed. Its load now ends before the cutoff, so it no longer shows that [a load across a cutoff exceeds the limit](../pool-intake.md). The limit and the load are unchanged. | Open |

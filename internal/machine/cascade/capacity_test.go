@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"petrel.example/petrel/internal/machine/cascade/exclusion"
 	"petrel.example/petrel/internal/machine/cascade/job"
 	"petrel.example/petrel/internal/machine/cascade/measurement"
 	"petrel.example/petrel/internal/machine/cascade/timing"
@@ -75,9 +74,10 @@ func TestSilenceIsToleratedInProportionToTheAttemptsWork(t *testing.T) {
 		attemptAge, pause time.Duration
 		isAccused         bool
 	}{
-		{2_000_000, 12 * time.Second, 2500 * time.Millisecond, false},
+		{2_000_000, 6 * time.Second, 2500 * time.Millisecond, false},
+		{400_000, 12 * time.Second, 3500 * time.Millisecond, false},
 		{2_000_000, 4 * time.Second, 2500 * time.Millisecond, true},
-		{2_000_000, 40 * time.Second, exclusion.MaxPauseAllowance, true},
+		{2_000_000, 40 * time.Second, maxRestartAllowance, true},
 		{60_000, 12 * time.Second, 2 * time.Second, true},
 	} {
 		r := newFixture().decideRound(test.rowCount)

@@ -64,7 +64,7 @@ type host struct {
 }
 
 // Cascade schedules the shuffles and the decryption of every unpublished round.
-// It stores only the delays of its peers: after a restart it learns the round from its peers.
+// It stores only the delays of its peers and its link rate: after a restart it learns the round from its peers.
 type Cascade struct {
 	host
 	rounds         []*round        // In ascending order.
@@ -86,8 +86,11 @@ func New(env *machine.Env, peers Peers, options Options) *Cascade {
 
 // Restore implements machine.Machine.
 func (c *Cascade) Restore(key string, value []byte) (err error) {
-	if key == exclusion.RecordKey {
+	switch key {
+	case exclusion.RecordKey:
 		c.storedDelays, err = exclusion.DecodeRecord(value, c.env.OperatorCount())
+	case measurement.LinkRateKey:
+		err = c.meter.RestoreLinkRate(value)
 	}
 	return err
 }

@@ -17,8 +17,10 @@ const (
 
 	// maxRowsPerWorker is what one machine of the reference cluster mixes in time.
 	maxRowsPerWorker = 2_000_000
-	// A silent peer is awaited for this fraction of the work that its exclusion would discard.
-	restartCostDivisor = 4
+	// A silent peer is awaited for this fraction of the work that its exclusion would discard, up to
+	// maxRestartAllowance. Longer pauses are rare, and each real crash costs that time.
+	restartCostDivisor  = 2
+	maxRestartAllowance = 4 * time.Second
 
 	// LateRoundAge is the time from the cutoff after which a round is late. Relays make the usual round fast, but
 	// a delay that they cause is attributed to nobody. A late round disables them, so that GetMixBound holds.
@@ -31,6 +33,8 @@ const (
 type pacer struct {
 	*components
 	roundTrip time.Duration // To a quorum, as measured before the round.
+	// hasStalled is set once this operator has seen the round stall. A large round ignores a diagnosis until then.
+	hasStalled bool
 }
 
 // advanceTime charges the waits of the last pass. Peers are charged only while they can be
@@ -110,17 +114,18 @@ func (p *pacer) getStopTimeout() time.Duration {
 // getPauseAllowance returns exclusion.SilenceLimits.PauseAllowance. Slow or shared processors can keep a process from
 // running. And an exclusion discards the attempt's work, so a large round waits in proportion to that work.
 func (p *pacer) getPauseAllowance() time.Duration {
-	restartCost := min(p.timing.Now.Since(p.attempt.StartedAt), p.timing.Step)
+	allowance := p.meter.GetQuorumShuffleTime(measurement.MeasuredRowCount)
 	if p.attempt.Order == nil {
-		restartCost = 0
+		return allowance
 	}
-	return max(p.meter.GetQuorumShuffleTime(measurement.MeasuredRowCount), restartCost/restartCostDivisor)
+	restartCost := p.timing.Now.Since(p.attempt.StartedAt)
+	return max(allowance, min(restartCost/restartCostDivisor, p.timing.Step, maxRestartAllowance))
 }
 
 // applyDiagnosis treats the slow peers as unreachable in the first epoch. Their totals of delay cover the later ones.
 // Excluding them is worth a new epoch, unless that would lack a quorum of fast operators too.
 func (p *pacer) applyDiagnosis() {
-	if p.exclusions.GetEpoch() > 0 {
+	if p.exclusions.GetEpoch() > 0 || p.input.RowCount > measurement.MaxProbedRowCount && !p.hasStalled {
 		return
 	}
 	slow := p.meter.FindDiagnosedPeers(p.number, p.input.RowCount, measurement.DiagnosisLifetime)

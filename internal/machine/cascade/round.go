@@ -189,6 +189,6 @@ func (r *round) detectStall() bool {
 	if c := r.attempt.GetChain(); c != nil { // The fastest verifier has no other events while it waits for a quorum.
 		eventCount += r.verifier.openRun(c).decryption.CountOpenGates()
 	}
-	isStalled := r.stalls.DetectStall(r.meter, &r.timing, r.input.RowCount, eventCount)
+	isStalled := r.stalls.DetectStall(r.meter, &r.timing, r.input.RowCount, r.pacer.getRowsPerLink(), eventCount)
 	return isStalled && !r.verifier.hasOutput && !slices.ContainsFunc(r.attempt.Order, r.peers.HasStopped)
 }

@@ -27,7 +27,7 @@ func (h *host) isStraggler(peer int, round uint64, rowCount int) bool {
 func (c *Cascade) IsStraggler(operator int) bool {
 	next, rowCount, timeout := c.forgottenRound+1, c.meter.GetExpectedRowCount(), c.peers.GetTimeout()
 	return c.env.Wall.Sub(c.env.Network.Cutoff(next)) < timeout && c.isStraggler(operator, next, rowCount) ||
-		c.meter.FindDiagnosedPeers(next, rowCount, timeout).Contains(operator)
+		measurement.IsProbedSize(rowCount) && c.meter.FindDiagnosedPeers(next, rowCount, timeout).Contains(operator)
 }
 
 // diagnoseLateRound starts a diagnosis if the round is stalled, or if its proposal is late.
@@ -36,13 +36,14 @@ func (c *Cascade) diagnoseLateRound() {
 	if r := c.findActiveRound(); r != nil {
 		isStalled := r.detectStall()
 		if isStalled && c.meter.CanDiagnose(r.input.RowCount) {
+			r.pacer.hasStalled = true
 			c.startDiagnosis(r.number)
 		}
 		return
 	}
 	next, rowCount, timeout := c.forgottenRound+1, c.preparation.rowCount, c.peers.GetTimeout()
 	delay := c.env.Wall.Sub(c.env.Network.Cutoff(next)) - timeout/stallDivisor - c.meter.GetListTime(rowCount)
-	if delay > 0 && delay < timeout && c.meter.CanDiagnose(rowCount) {
+	if delay > 0 && delay < timeout && measurement.IsProbedSize(rowCount) && c.meter.CanDiagnose(rowCount) {
 		c.startDiagnosis(next)
 	}
 }

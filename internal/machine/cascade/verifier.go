@@ -71,6 +71,22 @@ func (v *verifier) listHeldProvers(c *recordlog.Chain) (provers machine.Operator
 	return provers
 }
 
+// hasLostFile reports whether no reachable operator has some file of the proofs of c. Verifying the other proofs
+// would only take the cores from the attempt that replaces c.
+func (v *verifier) hasLostFile(c *recordlog.Chain) bool {
+	unreachable := v.silences.GetUnreachable()
+	isLost := func(d recordlog.SignedFile) bool {
+		holders := machine.NewOperatorSet(v.statuses.ListHolders(d.File, d.Hash, v.attempt.Predecessors)...)
+		return v.work.GetHash(d.File) != d.Hash && holders&^unreachable == 0
+	}
+	for index, s := range c.Lineage {
+		if unreachable.Contains(s.Operator) && slices.ContainsFunc(c.ListProofFiles(index), isLost) {
+			return true
+		}
+	}
+	return false
+}
+
 // planChain fetches and verifies c, and decrypts it once its gate is open.
 func (v *verifier) planChain(c *recordlog.Chain) {
 	requestFile := func(d transfer.Download) sources.State {
@@ -96,7 +112,7 @@ func (v *verifier) planChain(c *recordlog.Chain) {
 	if run.verified == nil && !run.isRejected { // Nobody waits for the hint, and nobody is blamed for it.
 		v.downloads.RequestFromProducer(c.GetHintFile())
 	}
-	if !isListHeld || run.isRejected {
+	if !isListHeld || run.isRejected || run.verified == nil && c != v.attempt.GetChain() && v.hasLostFile(c) {
 		return
 	}
 	v.timeline.Record(timeline.EventListReceived, c.Operator, c.StageID)

@@ -8,15 +8,14 @@ import (
 	"petrel.example/petrel/internal/machine"
 	"petrel.example/petrel/internal/machine/publish"
 	"petrel.example/petrel/internal/machine/replica"
+	"petrel.example/petrel/internal/testing/knownbug"
 	"petrel.example/petrel/protocol"
 )
 
-// FuzzPeerMessage decodes a frame and gives it to every operator during agreement and during
-// the cascade, as from a malicious peer. The round must still publish.
-func FuzzPeerMessage(f *testing.F) {
-	// The seed inputs are the longest message of each kind in a healthy round.
+// recordFrames returns the longest message of each kind in a healthy round.
+func recordFrames(t testing.TB) (longest [][]byte) {
 	frames := map[string][]byte{}
-	recorded := startScenario(f, 1)
+	recorded := startScenario(t, 1)
 	recorded.filterMessage = func(message machine.Message) bool {
 		if frame := replica.EncodeMessage(message); len(frame) > len(frames[message.MessageKind()]) {
 			frames[message.MessageKind()] = frame
@@ -29,9 +28,17 @@ func FuzzPeerMessage(f *testing.F) {
 	recorded.getNode(2).start()
 	recorded.approveAmendment(newSet(1), protocol.Amendment{Version: protocol.FormatVersion, ExpiryRound: 9})
 	for _, kind := range slices.Sorted(maps.Keys(frames)) {
-		f.Add(frames[kind])
+		longest = append(longest, frames[kind])
 	}
+	return longest
+}
 
+// FuzzPeerMessage decodes a frame and gives it to every operator during agreement and during
+// the cascade, as from a malicious peer. The round must still publish.
+func FuzzPeerMessage(f *testing.F) {
+	for _, frame := range recordFrames(f) {
+		f.Add(frame)
+	}
 	f.Fuzz(func(t *testing.T, frame []byte) {
 		message, err := replica.DecodeMessage(frame)
 		if err != nil {
@@ -51,4 +58,26 @@ func FuzzPeerMessage(f *testing.F) {
 		w.coalition.deliver(w.getNode(9), allOperators, 0, message)
 		w.waitForPublication(allOperators, 1)
 	})
+}
+
+// FuzzPeerMessage once gave every frame to the operators before the proposal too, and no longer does.
+func TestFramesBeforeTheProposalDoNotStopTheRound(t *testing.T) {
+	t.Parallel()
+	var violation error
+	for _, frame := range recordFrames(t) {
+		message, err := replica.DecodeMessage(frame)
+		if err != nil {
+			t.Fatal(err)
+		}
+		w := startScenario(t, 2)
+		w.submitForReceipt(1)
+		w.coalition.members = allOperators
+		w.runUntil(w.getCutoff(1), nil)
+		w.coalition.deliver(w.getNode(9), allOperators, 0, message)
+		w.waitForPublication(allOperators, 1)
+		if violation = w.takeViolation(); violation != nil {
+			break
+		}
+	}
+	knownbug.ExpectFailure(t, "loosened-tests", "no progress", violation)
 }

@@ -229,10 +229,14 @@ func (p *process) streamFile(spec job.Fetch) {
 	t.isCancelled = func() bool { return p.tasks[spec.Task] == nil || remote.dropCount != dropCount }
 	t.getAvailable = func() float64 {
 		lacksChunkHashes := !spec.Hash.IsZero() && remote.hash.IsZero()
-		if remote.available <= offset || lacksChunkHashes || source.deniesDownloadsTo(p.node) {
+		available := remote.available
+		if spec.IsFirstColumnOnly {
+			available = min(available, 1.0/elgamal.ColumnCount)
+		}
+		if available <= offset || lacksChunkHashes || source.deniesDownloadsTo(p.node) {
 			return 0
 		}
-		return (remote.available - offset) / (1 - offset)
+		return (available - offset) / (1 - offset)
 	}
 	var nextProgressAt time.Duration
 	hasWrongChunk := func() bool { return !spec.Hash.IsZero() && (isAltered || remote.hash != spec.Hash) }

@@ -14,8 +14,9 @@ const (
 	// An outlier has outlierFactor times the total of a quorum, and of minOutlierTotal, or more whole budgets.
 	outlierFactor   = 2
 	minOutlierTotal = 0.2
-	// outlierDecay multiplies an outlier's total after each epoch that has failed without it, which ends a wrong judgment.
-	outlierDecay = 7.0 / 8
+	// Every readmissionInterval-th epoch has no outliers, so that a wrong judgment cannot block a round. Letting
+	// the totals decay would readmit real outliers for good, while restarts end each epoch before they are charged.
+	readmissionInterval = 8
 
 	// PredictedDelay is added for a measurement before the cutoff, which may be outdated.
 	PredictedDelay = 0.5
@@ -77,10 +78,11 @@ func (d *Delays) FollowEpoch() bool {
 	hasEnded := d.record.Epoch < d.exclusions.epoch
 	for d.record.Epoch < d.exclusions.epoch {
 		for peer := range d.env.GetPeers().All() {
-			if d.outliers.Contains(peer) {
-				d.record.Totals[peer] *= outlierDecay
+			total := d.GetTotal(peer)
+			if d.outliers.Contains(peer) { // It gets another chance once the waits have grown.
+				total = min(total, max(d.record.Totals[peer], float64(d.growth)))
 			}
-			d.record.Totals[peer] = d.GetTotal(peer)
+			d.record.Totals[peer] = total
 		}
 		clear(d.record.Charges)
 		d.record.Epoch, d.record.Interrupted = d.record.Epoch+1, 0
@@ -96,7 +98,9 @@ func (d *Delays) judgeTotals() {
 		quorumTotal := slices.Sorted(slices.Values(d.record.Totals[1:]))[d.env.Quorum()-1]
 		d.growth += time.Duration(quorumTotal)
 		limit := min(outlierFactor*max(quorumTotal, minOutlierTotal), float64(d.growth))
-		d.outliers = d.env.SelectOperators(func(peer int) bool { return d.record.Totals[peer] >= limit })
+		if d.record.Epoch%readmissionInterval != 0 {
+			d.outliers = d.env.SelectOperators(func(peer int) bool { return d.record.Totals[peer] >= limit })
+		}
 	}
 }
 

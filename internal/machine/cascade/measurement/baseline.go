@@ -182,5 +182,6 @@ func (m *Meter) judgeBaselineProbe(peer int) {
 		m.failedPeers = m.env.GetPeers() &^ m.env.SelectOperators(hasPassed)
 	}
 	own.ProbeRate = uint64(m.link.rate)
+	m.storeLinkRate()
 	m.baseline.sendReport()
 }

@@ -20,13 +20,15 @@ const (
 	// DiagnosisLifetime ends the results, which have led to their accusations by then. Nobody downloads
 	// from a slow operator meanwhile, and the round needs its shares if malicious operators withhold theirs.
 	DiagnosisLifetime = 10 * time.Second
+	// largeRoundStallFactor lets a passing slowdown end by itself, where an exclusion would discard much work.
+	largeRoundStallFactor = 2
 )
 
 // CanDiagnose is false if the quorum's processors are slow. Operators that share their cores and disk look idle
 // and stalled in every round, and starve each other for longer than DiagnosisTimeout. The budgets still exclude a
 // slow one there.
 func (m *Meter) CanDiagnose(rowCount int) bool {
-	return IsProbedSize(rowCount) && m.GetQuorumShuffleTime(rowCount) <= maxStepTime
+	return rowCount >= MinProbedRowCount && m.GetQuorumShuffleTime(min(rowCount, MaxProbedRowCount)) <= maxStepTime
 }
 
 // StartDiagnosis does nothing unless round is the latest closed one, and has had no diagnosis. awaitedRowCount
@@ -67,7 +69,7 @@ func (m *Meter) CompleteDiagnosis() {
 // rowCount rows.
 func (m *Meter) FindDiagnosedPeers(round uint64, rowCount int, maxAge time.Duration) machine.OperatorSet {
 	d := &m.diagnosis
-	if d.round != round || d.getTimeSince(d.probes.startedAt) > maxAge || !IsProbedSize(rowCount) {
+	if d.round != round || d.getTimeSince(d.probes.startedAt) > maxAge || rowCount < MinProbedRowCount {
 		return 0
 	}
 	return m.env.SelectOperators(func(peer int) bool {
@@ -84,9 +86,13 @@ type StallDetector struct {
 }
 
 // DetectStall reports whether eventCount has not changed for too long, although this operator's cores were mostly free.
-func (s *StallDetector) DetectStall(m *Meter, t *timing.Timing, rowCount, eventCount int) bool {
-	elapsed := t.Now.Since(s.markedAt)
-	isOverdue := elapsed > max(t.Stall, m.GetListTime(rowCount), m.GetQuorumShuffleTime(rowCount)/2)
+// A round has rowCount rows, of which rowsPerLink cross the link of one worker.
+func (s *StallDetector) DetectStall(m *Meter, t *timing.Timing, rowCount, rowsPerLink, eventCount int) bool {
+	elapsed, timeout := t.Now.Since(s.markedAt), max(t.Stall, m.GetListTime(rowsPerLink), m.GetQuorumShuffleTime(rowCount)/2)
+	if rowCount > MaxProbedRowCount {
+		timeout *= largeRoundStallFactor
+	}
+	isOverdue := elapsed > timeout
 	if eventCount != s.eventCount || isOverdue && m.usage.BusyTime-s.busyTime > elapsed/2 {
 		*s = StallDetector{eventCount, t.Now, m.usage.BusyTime}
 		return false

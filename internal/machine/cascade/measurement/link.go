@@ -2,8 +2,10 @@ package measurement
 
 import (
 	"cmp"
+	"math"
 	"time"
 
+	"petrel.example/petrel/internal/machine"
 	"petrel.example/petrel/internal/machine/cascade/timing"
 	"petrel.example/petrel/protocol"
 )
@@ -18,12 +20,18 @@ const (
 	minLinkRate = 4e6 / 8
 )
 
+// LinkRateKey is the key of the link rate in the operator's store. An operator that restarted during a round would
+// otherwise assume defaultLinkRate, and its accusations of crashed peers would come too late for the next attempt.
+const LinkRateKey = "cascade/link-rate"
+
 // linkEstimate is the rate of this operator's link, from the probes of the baseline.
 type linkEstimate struct {
 	// rate is what this operator has received together with a quorum, or 0 if unknown.
 	rate, previousRate float64
 	// highestRate is what rate would be if the peers that sent no padding had still fetched theirs.
 	highestRate float64
+	// storedRate is the value of LinkRateKey. It stands for rate until the first probes of this process.
+	storedRate float64
 	// isBesideRound is set if the round's files go before the padding, so that the link can be faster than it seems.
 	isBesideRound bool
 	// isUnreliable is set if the probes of a quorum were incomplete, or rate has fallen by half.
@@ -46,14 +54,27 @@ func (l *linkEstimate) update(probes *probeSet) {
 	l.isUnreliable = probes.quorumTime == 0 || l.rate < l.previousRate/2
 }
 
+// RestoreLinkRate takes the stored value of LinkRateKey.
+func (m *Meter) RestoreLinkRate(encoded []byte) error {
+	return machine.Decode(encoded, &m.link.storedRate)
+}
+
+// storeLinkRate ignores changes of under a quarter, since a write delays the messages behind it.
+func (m *Meter) storeLinkRate() {
+	if l := &m.link; !l.isUnreliable && math.Abs(l.rate-l.storedRate) > l.storedRate/4 {
+		l.storedRate = l.rate
+		m.env.Put(LinkRateKey, l.rate)
+	}
+}
+
 // GetListTime returns how long a list of rowCount rows may take to cross a link.
 func (m *Meter) GetListTime(rowCount int) time.Duration {
-	return getTransferTime(rowCount, timing.MinRateFraction*cmp.Or(m.link.rate, defaultLinkRate))
+	return getTransferTime(rowCount, timing.MinRateFraction*cmp.Or(m.link.rate, m.link.storedRate, defaultLinkRate))
 }
 
 // GetShortestListTime is GetListTime without the part that peers can have added by withholding their padding.
 func (m *Meter) GetShortestListTime(rowCount int) time.Duration {
-	return getTransferTime(rowCount, timing.MinRateFraction*cmp.Or(m.link.highestRate, defaultLinkRate))
+	return getTransferTime(rowCount, timing.MinRateFraction*cmp.Or(m.link.highestRate, m.link.storedRate, defaultLinkRate))
 }
 
 func getTransferTime(rowCount int, rate float64) time.Duration {
