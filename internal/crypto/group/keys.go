@@ -72,19 +72,23 @@ func (s *combSchedule) setLane(lane, rowOffset int, signs []byte) {
 				bit := (c*toothCount+tooth)*toothSpacing + offset
 				bits |= uint64(signs[bit/8]>>(bit%8)&1) << tooth
 			}
-			// If the top tooth is subtracted, negate the entry with all signs flipped.
-			flip := bits>>(toothCount-1) - 1
-			s[offset][c].sources[lane] = uint64(rowOffset*laneCount) + (bits^flip)%laneCount
-			s[offset][c].isNegative |= field.Mask(flip&1) << lane
+			s[offset][c].setLane(lane, rowOffset, bits)
 		}
 	}
+}
+
+// setLane selects for one lane the sum of four terms, of which term i is subtracted unless bit i of signs is set.
+func (s *combSelection) setLane(lane, rowOffset int, signs uint64) {
+	// If the top term is subtracted, negate the entry with all signs flipped.
+	flip := signs>>(toothCount-1) - 1
+	s.sources[lane] = uint64(rowOffset*laneCount) + (signs^flip)%laneCount
+	s.isNegative |= field.Mask(flip&1) << lane
 }
 
 // buildCombs uses entries as eight temporaries.
 func (w *workspace) buildCombs(combs []comb, p *pack, entries []pack) {
 	resizeBuffer(&w.addends, 2*(toothCount-1))
 	teeth, doubledTeeth, power := w.addends[:toothCount-1], w.addends[toothCount-1:], &w.first
-	w.records.Resize(laneCount*laneCount, packElementCount)
 	*power = *p
 	for c := range combs {
 		if c > 0 {
@@ -105,16 +109,23 @@ func (w *workspace) buildCombs(combs []comb, p *pack, entries []pack) {
 				w.addUnsigned(&entries[index|1<<tooth], &entries[index], &doubledTeeth[tooth])
 			}
 		}
-		// Transpose, from one row in each lane to one entry in each lane.
-		for index := range entries {
-			indices := listSpacedIndices(index, laneCount)
+		w.transposeEntries(&combs[c], func(index int) *addend {
 			w.operand.setPack(&entries[index])
-			w.records.Scatter(w.operand.asRecord(), &indices)
-		}
-		for row := range combs[c] {
-			indices := listSpacedIndices(row*laneCount, 1)
-			w.records.Gather(combs[c][row].asRecord(), &indices)
-		}
+			return &w.operand
+		})
+	}
+}
+
+// transposeEntries sets table from its eight entries, each of which has one row in each lane.
+func (w *workspace) transposeEntries(table *comb, getEntry func(index int) *addend) {
+	w.records.Resize(laneCount*laneCount, packElementCount)
+	for index := range laneCount {
+		indices := listSpacedIndices(index, laneCount)
+		w.records.Scatter(getEntry(index).asRecord(), &indices)
+	}
+	for row := range table {
+		indices := listSpacedIndices(row*laneCount, 1)
+		w.records.Gather(table[row].asRecord(), &indices)
 	}
 }
 

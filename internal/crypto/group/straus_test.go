@@ -2,13 +2,16 @@ package group
 
 import "testing"
 
-func TestConstantTimeSumRows(t *testing.T) {
-	for _, test := range []struct{ rowCount, columnCount, bitCount int }{
-		{0, 2, ShortScalarBits}, {1, 1, ShortScalarBits}, {13, 10, ShortScalarBits}, {64, 3, ShortScalarBits}, {21, 2, FullScalarBits},
-	} {
-		s := newSampler(t)
-		m, points := s.drawMatrix(test.rowCount, test.columnCount)
-		scalars := s.drawScalars(test.rowCount, test.bitCount)
-		checkSums(t, m.SumRows(scalars, test.bitCount), sumRowsWithLibrary(points, scalars, test.columnCount))
+func TestConstantTimeSum(t *testing.T) {
+	for _, shape := range [][2]int{{0, 2}, {1, 1}, {13, 10}, {64, 3}, {21, 2}} {
+		rowCount, columnCount, s := shape[0], shape[1], newSampler(t)
+		m, points := s.drawMatrix(rowCount, columnCount)
+		scalars, sum := s.drawScalars(rowCount, ShortScalarBits), NewConstantTimeSum(columnCount)
+		cancelled, _ := s.drawMatrix(11, columnCount)
+		cancelledScalars := s.drawScalars(11, ShortScalarBits)
+		sum.AddRows(cancelled, cancelledScalars, true)
+		sum.AddRows(m, scalars, false)
+		sum.AddRows(cancelled, cancelledScalars, false)
+		checkSums(t, sum.Finish(), sumRowsWithLibrary(points, scalars, columnCount))
 	}
 }

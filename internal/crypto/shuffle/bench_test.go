@@ -134,3 +134,9 @@ func BenchmarkRanges(b *testing.B) {
 		})
 	}
 }
+
+// BenchmarkInputSum reports the CPU time for each row of the weighted sum that precedes the cutoff.
+func BenchmarkInputSum(b *testing.B) {
+	terms := listTerms(drawList(shuffle.InputSumRowCount), false)
+	fieldtest.MeasureCPU(b, "AddTerms", len(terms), func() { shuffle.NewInputSummer().AddTerms(b.Context(), terms) })
+}

@@ -81,7 +81,7 @@ func (s *InputSummer) AddTerms(ctx context.Context, terms []InputTerm) error {
 }
 
 func (s *InputSummer) sumTerms(space *batch.Workspace, terms []InputTerm) ([]*group.Point, error) {
-	sums := newIdentityRow()
+	sum := group.NewConstantTimeSum(elgamal.ColumnCount)
 	for len(terms) > 0 {
 		// The terms of a block have one sign.
 		isSubtracted, count, rows := terms[0].IsSubtracted, 0, space.Buffer.Resize(len(space.Scalars)*elgamal.RowSize)
@@ -90,16 +90,13 @@ func (s *InputSummer) sumTerms(space *batch.Workspace, terms []InputTerm) ([]*gr
 			space.Scalars[count] = s.seed.DeriveKeyedWeight(terms[count].Key)
 		}
 		if err := space.Points.Decode(rows[:count*elgamal.RowSize], elgamal.ColumnCount); err != nil {
+			sum.Finish() // This wipes it.
 			return nil, err
 		}
-		if isSubtracted {
-			space.Operand.Reset(count, elgamal.ColumnCount)
-			space.Points.Subtract(&space.Operand, &space.Points)
-		}
-		addRow(sums, space.Points.SumRows(space.Scalars[:count], group.ShortScalarBits))
+		sum.AddRows(&space.Points, space.Scalars[:count], isSubtracted)
 		terms = terms[count:]
 	}
-	return sums, nil
+	return sum.Finish(), nil
 }
 
 // InputSumData is a partial sum on its way to a range. It is secret.
