@@ -222,7 +222,9 @@ func (l *liarTactics) falsifyStatus(sender int, status gossip.Status, claims fun
 	if claims("allFiles") || claims("alternatingFiles") && isClaimant {
 		status.Files = slices.Clip(l.signedFiles)
 	} else if claims("noFiles") || claims("alternatingFiles") {
-		status.Files = nil
+		if status.Files = nil; status.IsDelta {
+			status.DroppedFiles = slices.Clip(l.signedFiles)
+		}
 	}
 	if claims("noRecords") {
 		status.RecordIDs = nil

@@ -3,6 +3,7 @@
 package gossip
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -32,6 +33,14 @@ type Status struct {
 	PlainSharers machine.OperatorSet `cbor:",omitempty"`
 	// Baseline repeats the sender's report, for peers that have restarted since.
 	Baseline measurement.Report
+
+	// Sequence increases by 1 with each Status of a process.
+	Sequence uint64 `cbor:",omitempty"`
+	// With IsDelta, RecordIDs, Files and DroppedFiles are the changes since the previous Status.
+	IsDelta      bool                 `cbor:",omitempty"`
+	DroppedFiles []workspace.HeldFile `cbor:",omitempty"`
+	// SynchronizedPeers may send such a Status, because the sender has lost none of theirs.
+	SynchronizedPeers machine.OperatorSet `cbor:",omitempty"`
 }
 
 // MessageKind implements machine.Message.
@@ -58,6 +67,8 @@ type Exchange struct {
 	byPeer  []Status // Each operator's latest Status, also this operator's.
 	sentAt  time.Duration
 	replies machine.ReplyLimiter
+
+	synchronizedPeers machine.OperatorSet
 
 	needs Status // The fields of the next Status that the planners set.
 }
@@ -110,14 +121,23 @@ func (e *Exchange) SendStatus(status Status, shufflers machine.OperatorSet) {
 		}
 	}
 	if e.env.Uptime-e.sentAt >= interval || !status.hasSameNeeds(sent) {
+		// Starting from the time keeps a restarted process from continuing the sequence of the previous one.
+		status.Sequence = cmp.Or(sent.Sequence, uint64(e.env.Wall.UnixMicro())) + 1
+		status.SynchronizedPeers = e.synchronizedPeers
 		e.byPeer[e.env.Self], e.sentAt = status, e.env.Uptime
-		e.env.Broadcast(status)
+		e.sendToPeers(status, sent)
 	}
 }
 
 // HandleStatus answers a Status with the records that it lacks, and reports whether the sender's needs have changed.
 func (e *Exchange) HandleStatus(sender int, status Status) bool {
-	if max(len(status.Files), len(status.Requests), len(status.ShareKeys)) > e.log.GetRecordLimit()*e.env.OperatorCount() {
+	maxCount := e.log.GetRecordLimit() * e.env.OperatorCount()
+	if max(len(status.Files), len(status.DroppedFiles), len(status.Requests), len(status.ShareKeys)) > maxCount {
+		return false
+	}
+	status = e.expandStatus(sender, status)
+	if status.IsDelta && max(len(status.Files), len(status.RecordIDs)/recordlog.RecordIDSize) > maxCount {
+		e.synchronizedPeers.Remove(sender)
 		return false
 	}
 	missing := e.log.ListMissingRecords(status.RecordIDs)

@@ -37,7 +37,10 @@ func (Records) MessageKind() string { return "cascade/records" }
 
 // recordID is a hash of a statement and its signer. A collision between two records
 // of one malicious signer only keeps one of them from being relayed.
-type recordID [16]byte
+type recordID [RecordIDSize]byte
+
+// RecordIDSize is the size of one ID in the result of GetRecordIDs.
+const RecordIDSize = 16
 
 // Log holds the signed records of a round. Whether one is logged and relayed does
 // not depend on another signer's, so all operators agree on who has reached the limit.
