@@ -101,23 +101,50 @@ func (c *indexCache) proveMembership(ctx context.Context, round uint64, id proto
 }
 
 func (c *indexCache) readProof(entry *indexEntry, id protocol.SubmissionID) (membership, error) {
-	header := entry.header
-	index := roundrecord.InputIndex{Nodes: bytes.NewReader(entry.nodes), InputCount: header.InputCount, Root: header.InputRoot}
-	ids, err := c.backend.OpenUncheckedInputIDs(header.Round)
+	index, err := c.openIndex(entry)
 	if err != nil {
 		return membership{}, err
 	}
-	defer ids.Close()
-	if index.IDs = ids; entry.nodes == nil && header.InputCount > maxUnstoredInputCount {
+	defer index.close()
+	return index.proveMembership(id)
+}
+
+// openIndex is an indexEntry with its open files.
+type openIndex struct {
+	roundrecord.InputIndex
+	header protocol.SignedHeader
+	files  []UncheckedFile
+}
+
+func (c *indexCache) openIndex(entry *indexEntry) (*openIndex, error) {
+	header := entry.header
+	ids, err := c.backend.OpenUncheckedInputIDs(header.Round)
+	if err != nil {
+		return nil, err
+	}
+	index := &openIndex{header: header, files: []UncheckedFile{ids}, InputIndex: roundrecord.InputIndex{
+		IDs: ids, Nodes: bytes.NewReader(entry.nodes), InputCount: header.InputCount, Root: header.InputRoot,
+	}}
+	if entry.nodes == nil && header.InputCount > maxUnstoredInputCount {
 		nodes, err := c.backend.OpenInputIndex(header.Round)
 		if err != nil {
-			return membership{}, err
+			index.close()
+			return nil, err
 		}
-		defer nodes.Close()
-		index.Nodes = nodes
+		index.Nodes, index.files = nodes, append(index.files, nodes)
 	}
-	leaves, isIncluded, err := index.FindLeaves(id)
-	return membership{protocol.RoundProof{Header: header, Leaves: leaves}, isIncluded}, err
+	return index, nil
+}
+
+func (x *openIndex) proveMembership(id protocol.SubmissionID) (membership, error) {
+	leaves, isIncluded, err := x.FindLeaves(id)
+	return membership{protocol.RoundProof{Header: x.header, Leaves: leaves}, isIncluded}, err
+}
+
+func (x *openIndex) close() {
+	for _, file := range x.files {
+		file.Close()
+	}
 }
 
 func (c *indexCache) loadEntry(round uint64) (*indexEntry, error) {

@@ -31,13 +31,24 @@ func (s *Server) IndexRounds(ctx context.Context) {
 }
 
 func (s *Server) serveLookup(writer http.ResponseWriter, request *http.Request) error {
+	return s.writeLookup(writer, request, func(ctx context.Context, id protocol.SubmissionID) (wire.Lookup, error) {
+		return s.lookUpSubmission(id, func(round uint64, id protocol.SubmissionID) (membership, error) {
+			return s.inputIndexes.proveMembership(ctx, round, id)
+		})
+	})
+}
+
+func (s *Server) writeLookup(
+	writer http.ResponseWriter, request *http.Request,
+	lookUpSubmission func(context.Context, protocol.SubmissionID) (wire.Lookup, error),
+) error {
 	id, err := protocol.ParseSubmissionID(request.PathValue("id"))
 	if err != nil {
 		return wire.NewProblem(wire.CodeInvalidRequest, "expected a submission ID of the form LABEL-HEX with 64 hexadecimal digits")
 	}
 	ctx, cancel := context.WithTimeout(request.Context(), lookupQueueTimeout)
 	defer cancel()
-	lookup, err := s.lookUpSubmission(ctx, id)
+	lookup, err := lookUpSubmission(ctx, id)
 	if err != nil {
 		return err
 	}
@@ -66,7 +77,9 @@ func appendProvedLookup(text []byte, lookup wire.Lookup) []byte {
 	return append(text, "]}}"...)
 }
 
-func (s *Server) lookUpSubmission(ctx context.Context, id protocol.SubmissionID) (wire.Lookup, error) {
+func (s *Server) lookUpSubmission(
+	id protocol.SubmissionID, proveMembership func(round uint64, id protocol.SubmissionID) (membership, error),
+) (wire.Lookup, error) {
 	lookup := wire.Lookup{SubmissionID: id, Status: wire.StatusUnknown}
 	// In this order, a submission that is published meanwhile is never reported as unknown.
 	if s.backend.IsPending(id) {
@@ -83,7 +96,7 @@ func (s *Server) lookUpSubmission(ctx context.Context, id protocol.SubmissionID)
 		if round > latest {
 			return lookup, s.checkCaughtUp()
 		}
-		found, err := s.inputIndexes.proveMembership(ctx, round, id)
+		found, err := proveMembership(round, id)
 		if err != nil {
 			return wire.Lookup{}, err
 		}

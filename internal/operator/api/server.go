@@ -76,7 +76,6 @@ type Server struct {
 
 	shutdownContext context.Context // Done once Shutdown is called.
 	connections     *connectionTable
-	submitCallCount atomic.Int64 // The calls of submit in progress.
 	runQueue        fairness.RunQueueLimiter
 	documentLocks   *fairLock
 	openFileLocks   *fairLock // The backend may queue an opening for hashing the whole file.
@@ -87,6 +86,8 @@ type Server struct {
 	auditDownloads  *downloadPool
 	inputIndexes    *indexCache
 	handovers       *handoverStore
+
+	submitCallCount, slowSubmissionCount atomic.Int64 // For followRequestLoad.
 }
 
 // New returns a server that is ready for Serve.
@@ -158,8 +159,9 @@ type route struct {
 	handle       func(http.ResponseWriter, *http.Request) error
 }
 
-// The downloads that workers serve too.
+// The paths that workers serve too, besides those of submissions.
 const (
+	lookupPath         = "/v1/submissions/{id}"
 	outputsPath        = "/v1/rounds/{round}/outputs"
 	transcriptFilePath = "/v1/rounds/{round}/transcript/{file}"
 )
@@ -168,7 +170,7 @@ func (s *Server) listRoutes() []route {
 	return []route{
 		{http.MethodPost, "/v1/submissions", s.serveSubmission},
 		{http.MethodPost, "/v1/submissions/batch", s.serveBatch},
-		{http.MethodGet, "/v1/submissions/{id}", s.serveLookup},
+		{http.MethodGet, lookupPath, s.serveLookup},
 		{http.MethodGet, "/v1/rounds/latest", s.serveLatestRound},
 		{http.MethodGet, "/v1/rounds/{round}", s.serveRound},
 		{http.MethodGet, "/v1/rounds/{round}/trace", s.serveTrace},

@@ -9,6 +9,7 @@ import (
 	"io"
 	"net/http"
 	"regexp"
+	"slices"
 	"time"
 
 	"github.com/klauspost/compress/gzhttp"
@@ -23,6 +24,9 @@ const maxBufferedUploadSize = 64 << 20
 
 // minChargedLineSize is the size of a valid line of a batch. A shorter one has a result too, so it costs as much.
 const minChargedLineSize = protocol.SubmissionSize * 4 / 3
+
+// expectedReceiptSize is the JSON of a receipt from nine operators, with the path in a full batch.
+const expectedReceiptSize = 2200
 
 // maxReplyDelay is just above the backend's own timeout for a submission.
 const maxReplyDelay = 2200 * time.Millisecond
@@ -78,7 +82,12 @@ func (s *Server) serveBatch(writer http.ResponseWriter, request *http.Request) e
 	// The compressor has a megabyte of state, so it must not wait for a slow reader.
 	encoded, err := runLocked(request.Context(), s.batchLocks, func() ([]byte, error) {
 		buffered := &bufferedWriter{header: writer.Header()}
-		compressResponse(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) { writeAppendedJSON(writer, response.AppendJSON) }))(buffered, request)
+		appendJSON := func(text []byte) []byte {
+			return response.AppendJSON(slices.Grow(text, len(submissions)*expectedReceiptSize))
+		}
+		compressResponse(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+			writeAppendedJSON(writer, appendJSON)
+		}))(buffered, request)
 		return buffered.Bytes(), nil
 	})
 	if err == nil {
@@ -136,9 +145,7 @@ func (s *Server) submitAll(ctx context.Context, submissions [][]byte) []wire.Sub
 	if len(parsed) == 0 {
 		return results
 	}
-	s.submitCallCount.Add(1)
-	defer s.submitCallCount.Add(-1)
-	for i, result := range s.submit(ctx, parsed) {
+	for i, result := range s.submitAndCount(ctx, parsed) {
 		if result.Problem != nil {
 			problem := *result.Problem
 			problem.SubmissionID = (*protocol.Submission)(parsed[i]).ID(s.config.Network.ID).String()

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"petrel.example/petrel/client/wire"
+	"petrel.example/petrel/internal/pool"
 )
 
 // ErrNotOnWorkers makes a worker pass a request to its coordinator, which has the file or knows why it cannot be served.
@@ -27,13 +28,15 @@ type WorkerBackend interface {
 	Submit(ctx context.Context, submissions [][]byte) []wire.SubmitResult
 	// CheckReadiness returns the problem that keeps this worker from taking submissions, or nil.
 	CheckReadiness() *wire.Problem
+	// GetLayout returns the worker's latest layout, or nil.
+	GetLayout() *pool.Layout
 	WorkerDownloads
 }
 
 var errNoCoordinator = wire.NewProblem(wire.CodeRecovering, "this worker cannot reach the API of its coordinator")
 
-// NewWorkerServer returns the API of a pool's worker. It answers submissions and serves the files that workers hold,
-// and passes all other requests to the API at coordinatorURL. It ignores the Backend and the paths of config.
+// NewWorkerServer returns the API of a pool's worker. It answers submissions and lookups, serves the files that workers
+// hold, and passes all other requests to the API at coordinatorURL. It ignores the Backend and the paths of config.
 func NewWorkerServer(config Config, backend WorkerBackend, coordinatorURL *url.URL) *Server {
 	s := newServer(config)
 	s.submit, s.files, s.isMixing = backend.Submit, backend, backend.IsMixing
@@ -55,6 +58,7 @@ func NewWorkerServer(config Config, backend WorkerBackend, coordinatorURL *url.U
 	}
 	s.addRoutes(route{http.MethodPost, "/v1/submissions", s.serveSubmission})
 	s.addRoutes(route{http.MethodPost, "/v1/submissions/batch", s.serveBatch})
+	s.addLookupRoute(backend.GetLayout, forward)
 	s.addRoutes(route{http.MethodGet, outputsPath, serveOrForward(s.serveOutputs, forward)})
 	s.addRoutes(route{http.MethodGet, transcriptFilePath, serveOrForward(s.serveTranscriptFile, forward)})
 	s.addRoutes(route{http.MethodGet, "/healthz", s.serveHealth})

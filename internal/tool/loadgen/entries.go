@@ -35,7 +35,8 @@ type balancer struct {
 	requestCount atomic.Uint64
 }
 
-// NewTransport returns a client transport that sends each operator's submissions to its entries in turn, over plain HTTP.
+// NewTransport returns a client transport that sends each operator's submissions and lookups to its entries in turn,
+// over plain HTTP.
 func (e Entries) NewTransport(network *protocol.Network) http.RoundTripper {
 	b := &balancer{inlineTransport: newInlineTransport(descriptors.GetLimit()), workers: map[string][]string{}}
 	for _, operator := range network.Operators {
@@ -48,7 +49,7 @@ func (e Entries) NewTransport(network *protocol.Network) http.RoundTripper {
 
 func (b *balancer) RoundTrip(request *http.Request) (*http.Response, error) {
 	workers, pathStart := b.workers[request.URL.Host], strings.Index(request.URL.Path, "/v1/submissions")
-	if len(workers) > 0 && request.Method == http.MethodPost && pathStart >= 0 {
+	if len(workers) > 0 && pathStart >= 0 {
 		request = request.WithContext(request.Context())
 		request.Host = workers[b.requestCount.Add(1)%uint64(len(workers))]
 		request.URL = &url.URL{Scheme: "http", Host: request.Host, Path: request.URL.Path[pathStart:]}
