@@ -39,6 +39,7 @@ type intake struct {
 	sender  *batchlink.Sender
 	server  *api.Server // Nil without api_listen.
 	current atomic.Pointer[admission.Worker]
+	layout  atomic.Pointer[pool.Layout]
 	downloads
 }
 
@@ -82,6 +83,7 @@ func (i *intake) attachLayout(layout *pool.Layout, distributor *inputrows.Distri
 	started := admission.StartWorker(layout, config)
 	i.reader.Store(parts.NewReader(layout))
 	i.current.Store(started)
+	i.layout.Store(layout)
 	return func() {
 		i.current.CompareAndSwap(started, nil)
 		started.Close()
@@ -112,6 +114,9 @@ func (i *intake) CheckReadiness() *wire.Problem {
 	}
 	return nil
 }
+
+// GetLayout implements api.WorkerBackend.
+func (i *intake) GetLayout() *pool.Layout { return i.layout.Load() }
 
 func (i *intake) close() {
 	if i.sender.Close(); i.server != nil {

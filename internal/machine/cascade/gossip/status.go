@@ -41,6 +41,8 @@ type Status struct {
 	DroppedFiles []workspace.HeldFile `cbor:",omitempty"`
 	// SynchronizedPeers may send such a Status, because the sender has lost none of theirs.
 	SynchronizedPeers machine.OperatorSet `cbor:",omitempty"`
+	// HeardRecordCounts has, by roster index, how many record IDs of each peer the sender has received.
+	HeardRecordCounts []int `cbor:",omitempty"`
 }
 
 // MessageKind implements machine.Message.
@@ -69,6 +71,8 @@ type Exchange struct {
 	replies machine.ReplyLimiter
 
 	synchronizedPeers machine.OperatorSet
+	// relayedCounts has, for each peer, the length of the log at the last reply.
+	relayedCounts [protocol.MaxOperatorCount + 1]int
 
 	needs Status // The fields of the next Status that the planners set.
 }
@@ -123,7 +127,7 @@ func (e *Exchange) SendStatus(status Status, shufflers machine.OperatorSet) {
 	if e.env.Uptime-e.sentAt >= interval || !status.hasSameNeeds(sent) {
 		// Starting from the time keeps a restarted process from continuing the sequence of the previous one.
 		status.Sequence = cmp.Or(sent.Sequence, uint64(e.env.Wall.UnixMicro())) + 1
-		status.SynchronizedPeers = e.synchronizedPeers
+		status.SynchronizedPeers, status.HeardRecordCounts = e.synchronizedPeers, e.countHeardRecords()
 		e.byPeer[e.env.Self], e.sentAt = status, e.env.Uptime
 		e.sendToPeers(status, sent)
 	}
@@ -132,17 +136,22 @@ func (e *Exchange) SendStatus(status Status, shufflers machine.OperatorSet) {
 // HandleStatus answers a Status with the records that it lacks, and reports whether the sender's needs have changed.
 func (e *Exchange) HandleStatus(sender int, status Status) bool {
 	maxCount := e.log.GetRecordLimit() * e.env.OperatorCount()
-	if max(len(status.Files), len(status.DroppedFiles), len(status.Requests), len(status.ShareKeys)) > maxCount {
+	if max(len(status.Files), len(status.DroppedFiles), len(status.Requests), len(status.ShareKeys)) > maxCount ||
+		len(status.HeardRecordCounts) > len(e.byPeer) {
 		return false
+	}
+	if status.Sequence != e.byPeer[sender].Sequence+1 { // The peer may have restarted.
+		e.relayedCounts[sender] = 0
 	}
 	status = e.expandStatus(sender, status)
 	if status.IsDelta && max(len(status.Files), len(status.RecordIDs)/recordlog.RecordIDSize) > maxCount {
 		e.synchronizedPeers.Remove(sender)
 		return false
 	}
-	missing := e.log.ListMissingRecords(status.RecordIDs)
+	missing := e.listRelayedRecords(sender, status)
 	if len(missing) > 0 && e.replies.AllowReply(sender, e.env.Uptime, e.timing.GetStatusInterval()) {
 		e.env.Send(sender, recordlog.Records{Round: status.Round, Records: missing})
+		e.relayedCounts[sender] = len(e.log.ListRecords())
 	}
 	previous := e.byPeer[sender]
 	e.byPeer[sender] = status
@@ -152,7 +161,8 @@ func (e *Exchange) HandleStatus(sender int, status Status) bool {
 // SendMissingRecords does not wait for the peers' next Status.
 func (e *Exchange) SendMissingRecords(peers []int) {
 	for _, peer := range peers {
-		if missing := e.log.ListMissingRecords(e.byPeer[peer].RecordIDs); len(missing) > 0 {
+		missing := e.log.ListMissingRecords(e.byPeer[peer].RecordIDs, func(int) bool { return true })
+		if len(missing) > 0 {
 			e.env.Send(peer, recordlog.Records{Round: e.round, Records: missing})
 		}
 	}

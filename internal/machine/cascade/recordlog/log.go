@@ -148,8 +148,9 @@ func (l *Log) AddRecords(records []Record) bool {
 	return len(l.records) > previousCount
 }
 
-// ListMissingRecords returns the records whose IDs are not in the concatenation knownIDs.
-func (l *Log) ListMissingRecords(knownIDs []byte) (missing []Record) {
+// ListMissingRecords returns the records whose IDs are not in the concatenation knownIDs,
+// and for whose index in ListRecords isDue is true.
+func (l *Log) ListMissingRecords(knownIDs []byte, isDue func(index int) bool) (missing []Record) {
 	isKnown := make([]bool, len(l.records))
 	for ; len(knownIDs) >= len(recordID{}); knownIDs = knownIDs[len(recordID{}):] {
 		if index, ok := l.recordIndex[recordID(knownIDs)]; ok {
@@ -157,7 +158,7 @@ func (l *Log) ListMissingRecords(knownIDs []byte) (missing []Record) {
 		}
 	}
 	for index, record := range l.records {
-		if !isKnown[index] {
+		if !isKnown[index] && isDue(index) {
 			missing = append(missing, record)
 		}
 	}
