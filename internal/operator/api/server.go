@@ -231,7 +231,10 @@ func (s *Server) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 		http.Error(writer, fmt.Sprintf("the request line and headers exceed %d bytes", maxHeaderSize), http.StatusRequestHeaderFieldsTooLarge)
 		return
 	}
-	if request.Method == http.MethodOptions {
+	if isReadinessCheck(request) {
+		request = request.WithContext(ctx)
+		request.Method = http.MethodGet
+	} else if request.Method == http.MethodOptions {
 		header.Set("Access-Control-Allow-Methods", "GET, HEAD, POST")
 		header.Set("Access-Control-Allow-Headers", "Content-Type, Range, If-Range, If-None-Match")
 		header.Set("Access-Control-Max-Age", "86400")
@@ -240,6 +243,12 @@ func (s *Server) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	}
 	normalizeRange(request.Header)
 	s.mux.ServeHTTP(uncachedErrorWriter{writer}, request.WithContext(ctx))
+}
+
+// isReadinessCheck reports whether request is a load balancer's OPTIONS /readyz, and no CORS preflight.
+func isReadinessCheck(request *http.Request) bool {
+	return request.Method == http.MethodOptions && request.URL.Path == "/readyz" &&
+		request.Header.Get("Access-Control-Request-Method") == ""
 }
 
 // Serve accepts connections on listener. It returns nil after Shutdown.
