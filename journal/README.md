@@ -91,6 +91,8 @@ Each file in [bugs/](bugs) records one bug: its finder, symptom, cause, fix, cos
 | [verified-outputs](verified-outputs.md) | Checking proofs before printing outputs |
 | [streamed-verification](streamed-verification.md) | Verifying a transcript while it downloads |
 | [monitor](monitor.md) | An auditor that keeps state between runs |
+| [shared-downloader](shared-downloader.md) | One downloader, one pipeline for verifying rounds, and a new monitor on a long history |
+| [mirror-storage](mirror-storage.md) | Mirrors in buckets and behind real servers, and load balancers before an operator |
 | [explorer](explorer.md) | The explorer's verdicts and times |
 | [api-limits](api-limits.md) | Sharing the public API among clients |
 | [deployment](deployment.md) | Backups, proxies and releases |
