@@ -174,9 +174,9 @@ func loadTokenAuthority(ctx context.Context, db *database) (tokenAuthority, erro
 	}
 	return authority, db.updateRecords(ctx, func(tx *transaction) error {
 		if issuing := (tokenKeys{}); tx.readValue(issuingKeysKey, &issuing) && !reflect.DeepEqual(issuing, publicKeys) {
-			return errors.New("-token-keys: the -data directory has issued tokens under other token keys, which cannot change; see \"Amounts\" in docs/payouts.md")
+			return errors.New("-token-keys: the -data directory has issued tokens under other token keys, which cannot change; see docs/tokens.md")
 		} else if stored := (tokenKeys{}); tx.readValue("token-keys", &stored) && !reflect.DeepEqual(stored, publicKeys) {
-			return errors.New("-token-keys: the -data directory was first used with other token keys; see \"Amounts\" in docs/payouts.md")
+			return errors.New("-token-keys: the -data directory was first used with other token keys; see docs/tokens.md")
 		}
 		tx.writeValue("token-keys", publicKeys)
 		return nil

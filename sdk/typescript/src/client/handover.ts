@@ -1,4 +1,4 @@
-// What a client needs from a network that has ended, when its operators may be gone: "After a handover" in docs/payouts.md.
+// What a client needs from a network that has ended, when its operators may be gone: "After a handover" in docs/payout-procedures.md.
 import { computeFingerprint, type Header, type Hex, type Network } from "../protocol/index.js";
 import { throwIfAborted, waitForPromise, waitForTimeout } from "./abort.js";
 import type { SendAttempt } from "./attempts.js";
