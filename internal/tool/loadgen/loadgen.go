@@ -191,7 +191,7 @@ func (g *generator) printProgress(format string, arguments ...any) {
 // sendLoad starts each request at its scheduled time, whether or not earlier ones have finished.
 func (g *generator) sendLoad(ctx context.Context, load roundLoad, requests *errgroup.Group) (sentLoad, error) {
 	defer load.file.Close()
-	sent, reader := sentLoad{load.label, new(sync.WaitGroup)}, load.openReader()
+	sent, reader := sentLoad{load.label, new(sync.WaitGroup), new(latencyTimeline)}, load.openReader()
 	var maxLag time.Duration
 	for _, request := range load.schedule {
 		prepared := make([]preparedSubmission, request.count)
@@ -208,6 +208,7 @@ func (g *generator) sendLoad(ctx context.Context, load roundLoad, requests *errg
 				requests.Go(func() error {
 					defer sent.requests.Done()
 					g.sendRequest(ctx, RequestRecord{Entry: int(entry), IsCopy: index > 0, ScheduledAt: scheduledAt}, prepared)
+					sent.timeline.addRequest(g.Network.RoundDuration-request.offset, time.Since(scheduledAt))
 					return nil
 				})
 			}

@@ -35,6 +35,7 @@ func (g *generator) watchOperator(ctx context.Context, operator int) {
 type sentLoad struct {
 	label    uint64
 	requests *sync.WaitGroup
+	timeline *latencyTimeline
 }
 
 // collectResults records the contents of each loaded round once it is published,
@@ -57,6 +58,9 @@ func (g *generator) collectResults(ctx context.Context, loads <-chan sentLoad, l
 			return err
 		}
 		load.requests.Wait()
+		if text := load.timeline.formatSlowestSeconds(); text != "" {
+			g.printProgress("Round %d: p50/p99 in ms of the slowest seconds before the cutoff: %s.", load.label, text)
+		}
 	}
 	// The check blocks the recorder, so the last operators are observed first.
 	g.waitForOperators(ctx, lastRound, g.Network.OperatorCount(), time.Now().Add(lastOperatorTimeout))

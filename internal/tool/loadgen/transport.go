@@ -22,6 +22,8 @@ const (
 	// maxInlineResponseSize covers the headers and the body.
 	maxInlineResponseSize = 2 * fetch.MaxQuerySize
 	dialTimeout           = 10 * time.Second
+	// drainTimeout is the time within which an operator answers.
+	drainTimeout = 3 * time.Second
 )
 
 // inlineTransport sends small submissions and lookups over plain HTTP on the caller's goroutine. That takes a
@@ -94,11 +96,25 @@ func (t *inlineTransport) RoundTrip(request *http.Request) (*http.Response, erro
 // sendRequest reads the whole response, and then closes connection or makes it idle.
 func (t *inlineTransport) sendRequest(
 	address string, connection *inlineConnection, request *http.Request,
-) (*http.Response, error) {
-	stop := context.AfterFunc(request.Context(), func() { connection.Close() })
-	response, err := connection.exchangeMessages(request)
-	isOpen := stop()
-	if !isOpen || err != nil || response.Close || !t.addIdleConnection(address, connection) {
+) (response *http.Response, err error) {
+	isInterrupted := make(chan struct{})
+	stop := context.AfterFunc(request.Context(), func() {
+		connection.SetDeadline(time.Now())
+		close(isInterrupted)
+	})
+	connection.limiter.N = maxInlineResponseSize
+	writeErr := cmp.Or(request.Write(connection.buffers.Writer), connection.buffers.Flush())
+	if err = writeErr; err == nil {
+		response, err = connection.readResponse(request)
+	}
+	if isRunning := stop(); !isRunning {
+		<-isInterrupted
+		if writeErr == nil && connection.limiter.N == maxInlineResponseSize {
+			t.drainConnection(address, connection)
+		} else {
+			connection.Close()
+		}
+	} else if err != nil || response.Close || !t.addIdleConnection(address, connection) {
 		connection.Close()
 	}
 	if err != nil {
@@ -107,11 +123,26 @@ func (t *inlineTransport) sendRequest(
 	return response, nil
 }
 
-func (c *inlineConnection) exchangeMessages(request *http.Request) (*http.Response, error) {
-	c.limiter.N = maxInlineResponseSize
-	if err := cmp.Or(request.Write(c.buffers.Writer), c.buffers.Flush()); err != nil {
-		return nil, err
+// drainConnection discards the response to a cancelled request, and then makes connection idle. Closing it would
+// make each hedge cost a handshake, which slows a generator that is already late. It uses at most half of the slots.
+func (t *inlineTransport) drainConnection(address string, connection *inlineConnection) {
+	if len(t.requestSlots) > cap(t.requestSlots)/2 {
+		connection.Close()
+		return
 	}
+	go func() {
+		t.requestSlots <- struct{}{}
+		defer func() { <-t.requestSlots }()
+		connection.SetDeadline(time.Now().Add(drainTimeout))
+		response, err := connection.readResponse(nil)
+		connection.SetDeadline(time.Time{})
+		if err != nil || response.Close || !t.addIdleConnection(address, connection) {
+			connection.Close()
+		}
+	}()
+}
+
+func (c *inlineConnection) readResponse(request *http.Request) (*http.Response, error) {
 	response, err := http.ReadResponse(c.buffers.Reader, request)
 	if err != nil {
 		return nil, err

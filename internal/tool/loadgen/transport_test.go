@@ -100,3 +100,35 @@ func TestConnectionsStayWithinTheDescriptorLimit(t *testing.T) {
 		}
 	}
 }
+
+func TestCancelledRequestLeavesItsConnectionForTheNext(t *testing.T) {
+	ctx, cancel := context.WithCancel(t.Context())
+	hasReturned := make(chan struct{})
+	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		cancel()
+		<-hasReturned
+		io.WriteString(writer, request.URL.RawQuery)
+	}))
+	defer server.Close()
+	transport := newInlineTransport(1024)
+	httpClient := fetch.NewHTTPClient(transport)
+	defer httpClient.CloseIdleConnections()
+	_, err := fetch.Body(ctx, httpClient, fetch.Request{URL: server.URL + "/v1/submissions?first", MaxSize: 100})
+	if close(hasReturned); !errors.Is(err, context.Canceled) {
+		t.Fatalf("error %v, expected a cancellation", err)
+	}
+	countIdle := func() int {
+		transport.mutex.Lock()
+		defer transport.mutex.Unlock()
+		return transport.idleCount
+	}
+	for deadline := time.Now().Add(time.Minute); countIdle() == 0; time.Sleep(time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatal("the connection has not become idle")
+		}
+	}
+	body, err := fetch.Body(t.Context(), httpClient, fetch.Request{URL: server.URL + "/v1/submissions?second", MaxSize: 100})
+	if string(body) != "second" || countIdle() != 1 {
+		t.Errorf("body %q with error %v and %d idle connections, expected the second body and 1", body, err, countIdle())
+	}
+}
