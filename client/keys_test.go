@@ -71,18 +71,26 @@ func TestUnadoptedKeyIsRefused(t *testing.T) {
 	forged.HeaderHash = forged.Hash()
 	forged.Signatures = append(cluster.SignAs([]int{1}, forged.Statement()), header.Signatures[1:]...)
 	keys := []protocol.JointKey{unadopted.JointKey}
+	listed := []protocol.AdoptedAmendment{{Round: 1, Amendment: amendment}}
 	for name, document := range map[string]wire.Amendments{
-		"listed with all approvals": {Amendments: []protocol.AdoptedAmendment{{Round: 1, Amendment: amendment}}, Header: &header, Keys: keys},
+		"listed with all approvals": {Amendments: listed, Header: &header, Keys: keys},
 		"in a minority's header":    {Header: &forged, Keys: keys},
 		"served for another ID":     {Header: &header, Keys: keys},
 		"served without a header":   {Keys: keys},
 	} {
 		t.Run(name, func(t *testing.T) {
-			cluster.SetFaults(apitest.Faults{Intercept: func(writer http.ResponseWriter, _ *http.Request, _ http.Handler) {
-				json.NewEncoder(writer).Encode(document)
-			}})
-			submissions, err := client.New(cluster.Network.Network, client.Options{}).Encrypt(firstLabel, testnet.GeneratePayloads(1), nil)
-			if err != nil && !errors.Is(err, protocol.ErrUnknownKey) || err == nil && protocol.VerifySubmissionProofs(cluster.ID, submissions)[0] != nil {
+			cluster.SetFaults(
+				apitest.Faults{Intercept: func(writer http.ResponseWriter, _ *http.Request, _ http.Handler) {
+					json.NewEncoder(writer).Encode(document)
+				}},
+			)
+			submissions, err := client.New(cluster.Network.Network, client.Options{}).Encrypt(
+				firstLabel,
+				testnet.GeneratePayloads(1),
+				nil,
+			)
+			if err != nil && !errors.Is(err, protocol.ErrUnknownKey) ||
+				err == nil && protocol.VerifySubmissionProofs(cluster.ID, submissions)[0] != nil {
 				t.Errorf("error %v, expected ErrUnknownKey or the first key", err)
 			}
 			cluster.SetFaults(apitest.Faults{}, 3)

@@ -120,7 +120,8 @@ func (c *Configuration) checkKeyChange(round uint64, change KeyChange) error {
 	case change.ID == latest.ID:
 		return ErrAmendmentAdopted
 	case change.Parent != latest.ID:
-		return fmt.Errorf("%w: parent %s, expected the latest key %s", ErrAmendmentInapplicable, change.Parent, latest.ID)
+		return fmt.Errorf("%w: parent %s, expected the latest key %s", ErrAmendmentInapplicable, change.Parent,
+			latest.ID)
 	case latest.FirstLabel > round:
 		return fmt.Errorf("%w: the parent applies only from label %d", ErrAmendmentInapplicable, latest.FirstLabel)
 	}

@@ -42,7 +42,8 @@ func TestKeyNeedsAllApprovalsAndCurrentParent(t *testing.T) {
 		t.Errorf("four of five approvals: error %v, expected ErrNoQuorum", err)
 	}
 	c := adoptAmendments(protocol.NewConfiguration(n.Network), 5, toSecond)
-	if c.Keys().Find(25).ID != n.ID || c.Keys().Find(26).ID != second.KeyID || len(c.Amendments(protocol.MaxRound)) != 0 {
+	if c.Keys().Find(25).ID != n.ID || c.Keys().Find(26).ID != second.KeyID ||
+		len(c.Amendments(protocol.MaxRound)) != 0 {
 		t.Errorf("keys %+v, expected the second from label 26 and no listed amendment", c.Keys())
 	}
 	_, toSibling := n.RotateKey(40)
@@ -67,11 +68,16 @@ func TestHeadersDetermineFinalKeys(t *testing.T) {
 		var headers []protocol.Header
 		for round := uint64(1); round <= 100; round++ {
 			if rapid.Bool().Draw(t, "hasKey") {
-				change := protocol.KeyChange{ID: protocol.Hash{byte(round)}, Parent: c.Keys().GetLatest().ID, Roster: network.ID}
+				change := protocol.KeyChange{
+					ID:     protocol.Hash{byte(round)},
+					Parent: c.Keys().GetLatest().ID,
+					Roster: network.ID,
+				}
 				expiryRound := round + rapid.Uint64Range(0, 3).Draw(t, "slack")
 				c = adoptAmendments(c, round, protocol.Amendment{Version: 1, ExpiryRound: expiryRound, Key: change})
 			}
-			headers = append(headers, protocol.Header{NetworkID: network.ID, Round: round, HeaderKeys: c.GetHeaderKeys(round)})
+			headers = append(headers,
+				protocol.Header{NetworkID: network.ID, Round: round, HeaderKeys: c.GetHeaderKeys(round)})
 			followed = followed.FollowHeader(headers[round-1])
 		}
 		for _, header := range headers {
@@ -82,7 +88,8 @@ func TestHeadersDetermineFinalKeys(t *testing.T) {
 				keyID, isFound := header.FindKeyID(label)
 				isDetermined := header.KeyFirstLabel <= label && label <= header.Round+protocol.KeyDelay
 				if isFound != isDetermined || isFound && keyID != c.Keys().Find(label).ID {
-					t.Fatalf("header %+v gives key %s (%t) for label %d, with the keys %+v", header, keyID, isFound, label, c.Keys())
+					t.Fatalf("header %+v gives key %s (%t) for label %d, with the keys %+v", header, keyID, isFound,
+						label, c.Keys())
 				}
 			}
 		}

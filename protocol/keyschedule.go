@@ -33,7 +33,8 @@ func (k HeaderKeys) validate(round uint64) error {
 	case k == HeaderKeys{}:
 		return nil
 	case k.KeyID.IsZero() || k.KeyFirstLabel < 1 || k.KeyFirstLabel > round:
-		return canonical.NewMalformedError("header: key_id %s from label %d in round %d", k.KeyID, k.KeyFirstLabel, round)
+		return canonical.NewMalformedError("header: key_id %s from label %d in round %d", k.KeyID, k.KeyFirstLabel,
+			round)
 	case k.NextKeyID.IsZero() && k.NextKeyFirstLabel == 0:
 		return nil
 	case k.NextKeyID.IsZero() || k.NextKeyFirstLabel <= round || k.NextKeyFirstLabel > MaxRound:

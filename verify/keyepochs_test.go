@@ -15,7 +15,8 @@ const secondKeyLabel = 2 + protocol.KeyDelay
 
 func TestKeyEpochTranscriptVectors(t *testing.T) {
 	newNetwork := func(operatorCount int, _ ...func(*protocol.NetworkProposal)) *testnet.Network {
-		return testnet.NewRotating(operatorCount, func(proposal *protocol.NetworkProposal) { proposal.MinRoundSize = 2 })
+		return testnet.NewRotating(operatorCount,
+			func(proposal *protocol.NetworkProposal) { proposal.MinRoundSize = 2 })
 	}
 	vectorfile.RunCasesInNetwork(t, "key-epochs/transcripts.json", newNetwork, addKeyEpochCases, evaluateTranscript)
 }
@@ -25,11 +26,14 @@ func TestRotationNeedsMarker(t *testing.T) {
 }
 
 func TestKeyEpochEvidenceVectors(t *testing.T) {
-	vectorfile.RunCasesInNetwork(t, "key-epochs/evidence.json", testnet.NewRotating, addKeyEvidenceCases, evaluateEvidence)
+	vectorfile.RunCasesInNetwork(t, "key-epochs/evidence.json", testnet.NewRotating, addKeyEvidenceCases,
+		evaluateEvidence)
 }
 
 // offerKeys returns the empty round after previous, whose seals offer amendments.
-func (c *transcriptCases) offerKeys(previous *testnet.Transcript, amendments ...protocol.Amendment) *testnet.Transcript {
+func (c *transcriptCases) offerKeys(
+	previous *testnet.Transcript, amendments ...protocol.Amendment,
+) *testnet.Transcript {
 	return c.network.NewTranscript(testnet.RoundPlan{Previous: previous, Amendments: amendments})
 }
 
@@ -76,8 +80,9 @@ func addKeyEpochCases(n *testnet.Network, file *transcriptVectors) {
 	after.addWholeCase("label of the previous key is published",
 		replaceInputs(first.Clone(), append(leftover.Submissions, first.GetInputs()...)),
 		expectFailure(verify.ClassInputSet), "the decision gives 2")
-	after.addWholeCase("submissions under the previous key", after.runRound(last, before.createBatch(secondKeyLabel, 2)),
-		expectFailure(verify.ClassSubmissionProof), "not for key")
+	after.addWholeCase("submissions under the previous key",
+		after.runRound(last, before.createBatch(secondKeyLabel, 2)), expectFailure(verify.ClassSubmissionProof),
+		"not for key")
 	after.addSizedCase("both labels under the second key",
 		after.runRound(first, after.createBatch(secondKeyLabel, 1), after.createBatch(secondKeyLabel+1, 1)), 2)
 	after.addJointKeyCases(first, last, n.JointKey)
@@ -90,7 +95,9 @@ func addKeyEpochCases(n *testnet.Network, file *transcriptVectors) {
 	after.addIgnoredKeyCases("parent not the latest key", last, toSibling)
 }
 
-func (c *transcriptCases) addAdoptionCases(round1 *testnet.Transcript, second *testnet.Network, change protocol.Amendment) {
+func (c *transcriptCases) addAdoptionCases(
+	round1 *testnet.Transcript, second *testnet.Network, change protocol.Amendment,
+) {
 	n := c.network
 	for _, testCase := range []struct {
 		name   string
@@ -98,7 +105,9 @@ func (c *transcriptCases) addAdoptionCases(round1 *testnet.Transcript, second *t
 		mutate func(*protocol.HeaderKeys)
 	}{
 		{"header without keys", verify.ClassKey, func(k *protocol.HeaderKeys) { *k = protocol.HeaderKeys{} }},
-		{"adopted key omitted", verify.ClassKey, func(k *protocol.HeaderKeys) { k.NextKeyID, k.NextKeyFirstLabel = protocol.Hash{}, 0 }},
+		{"adopted key omitted", verify.ClassKey, func(k *protocol.HeaderKeys) {
+			k.NextKeyID, k.NextKeyFirstLabel = protocol.Hash{}, 0
+		}},
 		{"next key applies early", verify.ClassKey, func(k *protocol.HeaderKeys) { k.NextKeyFirstLabel-- }},
 		{"another current key", verify.ClassKey, func(k *protocol.HeaderKeys) { k.KeyID = second.KeyID }},
 		{"current key from a later label", verify.ClassHeader, func(k *protocol.HeaderKeys) { k.KeyFirstLabel++ }},
@@ -108,7 +117,8 @@ func (c *transcriptCases) addAdoptionCases(round1 *testnet.Transcript, second *t
 	}
 	partial := change
 	partial.Approvals = partial.Approvals[1:]
-	c.addWholeCase("key without one approval", c.offerKeys(nil, partial), expectFailure(verify.ClassDecision), "expected all")
+	c.addWholeCase("key without one approval", c.offerKeys(nil, partial), expectFailure(verify.ClassDecision),
+		"expected all")
 	combined := change
 	combined.MaxRoundSize = 9
 	c.addWholeCase("key with another change", c.offerKeys(nil, n.ApproveAmendment(combined)),
@@ -138,7 +148,8 @@ func (c *transcriptCases) addJointKeyCases(first, lastOfFirstKey *testnet.Transc
 
 func (c *transcriptCases) addLostKeyCases(previous *testnet.Transcript) {
 	batch := c.createBatch(previous.Header.Round+1, 2)
-	lost := c.network.NewTranscript(testnet.RoundPlan{Previous: previous, Batches: []testnet.Batch{batch}, IsKeyLost: true})
+	lost := c.network.NewTranscript(
+		testnet.RoundPlan{Previous: previous, Batches: []testnet.Batch{batch}, IsKeyLost: true})
 	c.addSizedCase("lost key: empty", lost, 0)
 	c.addWholeCase("lost key: published", replaceInputs(lost.Clone(), c.sortSubmissions(batch.Submissions)),
 		expectFailure(verify.ClassInputSet), "the decision gives 0")
@@ -159,10 +170,12 @@ func addKeyActivationCases(n *testnet.Network, file *transcriptVectors) {
 	c.addIgnoredKeyCases("key before marker 3 applies", c.runRound(round1), change)
 	round4 := c.offerKeys(n.RunEmptyRounds(round1, 3), change)
 	c.addValidCase("first header with keys", round4)
-	c.addHeaderKeysCase("marker 3 without keys", round4, verify.ClassKey, func(k *protocol.HeaderKeys) { *k = protocol.HeaderKeys{} })
+	c.addHeaderKeysCase("marker 3 without keys", round4, verify.ClassKey,
+		func(k *protocol.HeaderKeys) { *k = protocol.HeaderKeys{} })
 	after := &transcriptCases{network: second, file: file}
 	last := n.RunEmptyRounds(round4, 9+protocol.KeyDelay-1)
-	after.addSizedCase("first round of the second key", after.runRound(last, after.createBatch(9+protocol.KeyDelay, 1)), 1)
+	after.addSizedCase("first round of the second key", after.runRound(last, after.createBatch(9+protocol.KeyDelay, 1)),
+		1)
 }
 
 // addKeyEvidenceCases accuses honest records of the second key, with each way to have them checked under the first.
@@ -177,7 +190,8 @@ func addKeyEvidenceCases(n *testnet.Network, file *evidenceVectors) {
 		c.addCase(name, message, evidence, roundrecord.JoinSubmissions(batch.Submissions))
 	}
 	honest := n.NewBatch(1, second.GenerateSubmissions(secondKeyLabel, 1))
-	addBatchCase("batch under the previous key", "", n.NewBatch(lyingOperator, n.GenerateSubmissions(secondKeyLabel, 1)), &round2.Header)
+	addBatchCase("batch under the previous key", "",
+		n.NewBatch(lyingOperator, n.GenerateSubmissions(secondKeyLabel, 1)), &round2.Header)
 	addBatchCase("valid batch", "the batch is valid", honest, &round2.Header)
 	addBatchCase("no key header", "key_header is missing", honest, nil)
 	addBatchCase("key header 17 rounds earlier", "does not determine", honest, &round1.Header)
@@ -187,8 +201,10 @@ func addKeyEvidenceCases(n *testnet.Network, file *evidenceVectors) {
 	addBatchCase("forged key header", "invalid signature", honest, &forged)
 
 	batches := []testnet.Batch{honest}
-	mixed := second.NewTranscript(testnet.RoundPlan{Previous: n.RunEmptyRounds(round2, secondKeyLabel-1), Batches: batches})
-	addBatchCase("key header of a later key", "does not determine", n.NewBatch(1, n.GenerateSubmissions(17, 1)), &mixed.Header)
+	mixed := second.NewTranscript(
+		testnet.RoundPlan{Previous: n.RunEmptyRounds(round2, secondKeyLabel-1), Batches: batches})
+	addBatchCase("key header of a later key", "does not determine", n.NewBatch(1, n.GenerateSubmissions(17, 1)),
+		&mixed.Header)
 	addProofCase := func(name, message string, header *protocol.SignedHeader, key protocol.JointKey) {
 		evidence := roundrecord.NewBadShuffleProofEvidence(mixed.Records.Mix.ListStages(), mixed.Records.Mix.Proofs[0])
 		evidence.KeyHeader, evidence.Key = header, key

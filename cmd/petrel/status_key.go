@@ -66,7 +66,8 @@ func (k *keyStatus) printSummary(output io.Writer, network *protocol.Network) {
 			k.NextID.String(), k.NextFirstLabel, formatClockTime(network.Cutoff(k.NextFirstLabel-1)))
 	}
 	if len(k.WithoutShare) > 0 {
-		fmt.Fprintf(output, "Operators %v have lost their key share, and count as down until a new key applies.\n", k.WithoutShare)
+		fmt.Fprintf(output, "Operators %v have lost their key share, and count as down until a new key applies.\n",
+			k.WithoutShare)
 	}
 	if len(k.FailureReporters) > 0 {
 		fmt.Fprintf(output, "The last key rotation has failed, according to operators %v.\n", k.FailureReporters)

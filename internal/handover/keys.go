@@ -52,17 +52,24 @@ func (t *Tracker) VerifyProofs(ctx context.Context, submissions []*protocol.Subm
 }
 
 // extendKeys returns configuration with the key of label, if it has that or an operator serves the round.
-func (t *Tracker) extendKeys(ctx context.Context, configuration *protocol.Configuration, label uint64) *protocol.Configuration {
+func (t *Tracker) extendKeys(
+	ctx context.Context, configuration *protocol.Configuration, label uint64,
+) *protocol.Configuration {
 	if label >= configuration.Keys()[0].FirstLabel || label == 0 {
 		return configuration
 	}
-	header, err := failover.AskAny(ctx, t.Roster, t.Roster.PlanQuery(), func(ctx context.Context, endpoint *apiclient.Endpoint) (protocol.Header, error) {
-		round, err := endpoint.GetRound(ctx, label)
-		if err != nil {
-			return protocol.Header{}, err
-		}
-		return round.Header, nil
-	})
+	header, err := failover.AskAny(
+		ctx,
+		t.Roster,
+		t.Roster.PlanQuery(),
+		func(ctx context.Context, endpoint *apiclient.Endpoint) (protocol.Header, error) {
+			round, err := endpoint.GetRound(ctx, label)
+			if err != nil {
+				return protocol.Header{}, err
+			}
+			return round.Header, nil
+		},
+	)
 	if err != nil {
 		return configuration
 	}

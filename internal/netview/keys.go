@@ -15,7 +15,9 @@ type epochKey struct {
 
 // adoptKeys returns keys with those of the verified header, and keeps their commitments from document.
 // No key comes from anywhere else: an approved key need not have been adopted. It requires v.mutex.
-func (v *View) adoptKeys(keys protocol.KeySchedule, header protocol.Header, document *wire.Amendments) protocol.KeySchedule {
+func (v *View) adoptKeys(
+	keys protocol.KeySchedule, header protocol.Header, document *wire.Amendments,
+) protocol.KeySchedule {
 	keys, v.keyRound = keys.FollowHeader(header), max(v.keyRound, header.Round)
 	kept := map[protocol.Hash]*epochKey{}
 	for _, epoch := range keys[max(len(keys)-maxKeptKeyCount, 0):] {

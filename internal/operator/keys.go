@@ -62,7 +62,8 @@ func (o *Operator) describeKey(status *replica.Status) *wire.KeyStatus {
 	if !configuration.LatestSettings().HasKeyEpochs || hasNetworkEnded(status) {
 		return nil
 	}
-	current, latest := configuration.Keys().Find(max(o.getOpenRound(), status.PublishedRound)), configuration.Keys().GetLatest()
+	keys := configuration.Keys()
+	current, latest := keys.Find(max(o.getOpenRound(), status.PublishedRound)), keys.GetLatest()
 	key := &wire.KeyStatus{
 		ID: current.ID, FirstLabel: current.FirstLabel, LacksShare: status.LacksShare,
 		AgeSeconds:     max(0, o.options.GetTime().Sub(o.network.Cutoff(current.FirstLabel-1)).Seconds()),
@@ -73,7 +74,9 @@ func (o *Operator) describeKey(status *replica.Status) *wire.KeyStatus {
 	}
 	if failure := status.RotationFailure; failure != nil {
 		key.Failure = &wire.RotationFailure{
-			ExpiryRound: failure.ExpiryRound, Reason: string(failure.Reason), Blockers: slices.AppendSeq([]int{}, failure.Blockers.All()),
+			ExpiryRound: failure.ExpiryRound,
+			Reason:      string(failure.Reason),
+			Blockers:    slices.AppendSeq([]int{}, failure.Blockers.All()),
 		}
 	}
 	return key
@@ -85,15 +88,20 @@ func (n *node) collectKey(status wire.Status, samples chan<- prometheus.Metric) 
 		return
 	}
 	epochSeconds := float64(o.network.GetEpochRoundCount()) * o.network.RoundDuration.Seconds()
-	w.writeGauge("petrel_key_age_seconds", key.AgeSeconds, "Time since the open round's encryption key came into force.")
+	w.writeGauge("petrel_key_age_seconds", key.AgeSeconds,
+		"Time since the open round's encryption key came into force.")
 	w.writeGauge("petrel_key_epoch_seconds", epochSeconds, "The scheduled lifetime of an encryption key.")
-	w.writeFlag("petrel_key_share_missing", key.LacksShare, "1 while this operator has no share of a key that is in use.")
-	w.writeFlag("petrel_key_share_files_failed", n.keyring.HasFailed(), "1 while a share file cannot be copied or erased.")
-	w.writeFlag("petrel_key_rotation_failed", key.Failure != nil, "1 if the last attempt to replace the latest key has failed.")
+	w.writeFlag("petrel_key_share_missing", key.LacksShare,
+		"1 while this operator has no share of a key that is in use.")
+	w.writeFlag("petrel_key_share_files_failed", n.keyring.HasFailed(),
+		"1 while a share file cannot be copied or erased.")
+	w.writeFlag("petrel_key_rotation_failed", key.Failure != nil,
+		"1 if the last attempt to replace the latest key has failed.")
 	for _, operator := range o.network.Operators {
 		isBlocker := key.Failure != nil && slices.Contains(key.Failure.Blockers, operator.Index)
 		sampleWriter{samples, prometheus.Labels{"blocker": operator.Name}}.
-			writeFlag("petrel_key_rotation_blocked", isBlocker, "1 for each operator that has caused the last attempt to fail.")
+			writeFlag("petrel_key_rotation_blocked", isBlocker,
+				"1 for each operator that has caused the last attempt to fail.")
 	}
 }
 

@@ -39,7 +39,8 @@ func DeriveKey(network *protocol.Network, keyID protocol.Hash, candidates ...pro
 	if err != nil {
 		return nil, err
 	}
-	if key.Committee, err = decrypt.DecodeCommittee(network.OperatorCount(), network.Quorum(), key.Joint.Commitments); err != nil {
+	if key.Committee, err = decrypt.DecodeCommittee(network.OperatorCount(), network.Quorum(),
+		key.Joint.Commitments); err != nil {
 		return nil, err
 	}
 	return key, nil

@@ -34,7 +34,8 @@ func (r *Replica) isKeyLost(round uint64) bool {
 	if certified.ID == keyID && certified.IsLost(round) {
 		return true
 	}
-	return round > r.publisher.GetCertifiedRound() && r.rotation.IsLost(keyID) && r.env.Configuration.Settings(round).HasKeyEpochs
+	return round > r.publisher.GetCertifiedRound() && r.rotation.IsLost(keyID) &&
+		r.env.Configuration.Settings(round).HasKeyEpochs
 }
 
 // followKeyLoss discards the input sets of all unpublished rounds if one was built before

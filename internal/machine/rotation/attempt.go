@@ -38,8 +38,12 @@ func startAttempt(env *machine.Env, expiryRound uint64, parent protocol.Hash) *a
 	count := env.OperatorCount()
 	env.Start(CreateShareKey{Attempt{expiryRound}})
 	return &attempt{
-		env: env, Attempt: Attempt{expiryRound}, parent: parent,
-		shareKeys: make([]*SignedValue, count), commitments: make([]*SignedValue, count), dealings: make([]dkg.Dealing, count),
+		env:         env,
+		Attempt:     Attempt{expiryRound},
+		parent:      parent,
+		shareKeys:   make([]*SignedValue, count),
+		commitments: make([]*SignedValue, count),
+		dealings:    make([]dkg.Dealing, count),
 	}
 }
 
@@ -102,7 +106,8 @@ func (a *attempt) handleState(sender int, state State) {
 			a.env.Send(sender, Reveal{a.ExpiryRound, dealer, a.dealings[dealer-1]})
 		}
 	}
-	if dispute := state.Dispute; dispute != nil && a.heldDealings.Contains(dispute.Dealer) && !a.accusers.Contains(sender) {
+	if dispute := state.Dispute; dispute != nil && a.heldDealings.Contains(dispute.Dealer) &&
+		!a.accusers.Contains(sender) {
 		a.accusers.Add(sender)
 		a.env.Start(CheckDispute{a.Attempt, *a.ceremony, a.dealings[dispute.Dealer-1], sender, *dispute})
 	}
@@ -113,7 +118,8 @@ func (a *attempt) handleReveal(reveal Reveal) {
 	if a.ceremony == nil || dealer < 1 || dealer > len(a.dealings) || a.heldDealings.Contains(dealer) {
 		return
 	}
-	if commitment := a.commitments[dealer-1]; commitment != nil && a.ceremony.HashDealing(dealer, reveal.Dealing) == commitment.Value {
+	if commitment := a.commitments[dealer-1]; commitment != nil &&
+		a.ceremony.HashDealing(dealer, reveal.Dealing) == commitment.Value {
 		a.dealings[dealer-1] = reveal.Dealing
 		a.heldDealings.Add(dealer)
 		a.advance()

@@ -3,6 +3,7 @@ package rotation
 import (
 	"maps"
 	"slices"
+	"time"
 
 	"petrel.example/petrel/internal/machine"
 	"petrel.example/petrel/protocol"
@@ -10,6 +11,15 @@ import (
 
 // maxShortageKeyCount covers the keys of an operator that is up to date. One that is behind asks for the oldest.
 const maxShortageKeyCount = 3
+
+// lossClaimLifetime ends the claim of an operator that has found its share, or has restarted without consent.
+const lossClaimLifetime = 5 * maxResendInterval
+
+// lossClaim is an operator's last Shortage.LostShares.
+type lossClaim struct {
+	keyIDs    []protocol.Hash
+	expiresAt time.Duration // A value of Env.Monotonic.
+}
 
 // inventory tracks the commitments and shares that this operator has, and the keys that are given up.
 type inventory struct {
@@ -21,18 +31,20 @@ type inventory struct {
 	// shares is the last SharesHeld.Keys, and nil before the first.
 	shares map[protocol.Hash]protocol.JointKey
 	// fetched holds the commitments from peers. They are not stored, since peers serve them again.
-	fetched   map[protocol.Hash]protocol.JointKey
-	isChanged bool
-	// lossClaims holds the last Shortage.LostShares of each operator, by roster index.
-	lossClaims map[int][]protocol.Hash
+	fetched    map[protocol.Hash]protocol.JointKey
+	isChanged  bool
+	lossClaims map[int]lossClaim // By roster index.
 	lostKeys   map[protocol.Hash]bool
 	answered   machine.OperatorSet // Since the last call of reportShortage.
 }
 
 func newInventory(env *machine.Env, isLossAccepted bool) inventory {
 	return inventory{
-		env: env, isLossAccepted: isLossAccepted,
-		fetched: map[protocol.Hash]protocol.JointKey{}, lossClaims: map[int][]protocol.Hash{}, lostKeys: map[protocol.Hash]bool{},
+		env:            env,
+		isLossAccepted: isLossAccepted,
+		fetched:        map[protocol.Hash]protocol.JointKey{},
+		lossClaims:     map[int]lossClaim{},
+		lostKeys:       map[protocol.Hash]bool{},
 	}
 }
 
@@ -48,15 +60,18 @@ func (v *inventory) listKeysFrom(round uint64) protocol.KeySchedule {
 // reportKeys starts SetKeys if anything in it has changed.
 func (v *inventory) reportKeys(publishedRound uint64) {
 	configuration := v.env.Configuration
-	if !v.isChanged && publishedRound == v.reported.PublishedRound && slices.Equal(configuration.Keys(), v.reported.Schedule) {
+	if !v.isChanged && publishedRound == v.reported.PublishedRound &&
+		slices.Equal(configuration.Keys(), v.reported.Schedule) {
 		return
 	}
 	known := maps.Clone(v.fetched)
 	maps.Copy(known, v.reported.JointKeys)
 	maps.Copy(known, v.shares)
 	v.reported = SetKeys{
-		Schedule: configuration.Keys(), JointKeys: map[protocol.Hash]protocol.JointKey{}, PublishedRound: publishedRound,
-		HasEnded: configuration.LatestSettings().IsAfterFinalRound(publishedRound),
+		Schedule:       configuration.Keys(),
+		JointKeys:      map[protocol.Hash]protocol.JointKey{},
+		PublishedRound: publishedRound,
+		HasEnded:       configuration.LatestSettings().IsAfterFinalRound(publishedRound),
 	}
 	// Clients get the keys of the published header, which the archive can serve a round later than this.
 	for _, epoch := range v.listKeysFrom(max(publishedRound, 1) - 1) {
@@ -136,9 +151,12 @@ func (v *inventory) handleShortage(sender int, shortage Shortage) {
 // countLossClaims gives up a key once more operators claim its loss than a quorum can spare.
 // At least one of them is honest, so an administrator has accepted the loss.
 func (v *inventory) countLossClaims(operator int, keyIDs []protocol.Hash) {
-	v.lossClaims[operator] = keyIDs
+	v.lossClaims[operator] = lossClaim{keyIDs, v.env.Monotonic + lossClaimLifetime}
 	for _, keyID := range keyIDs {
-		claimants := v.env.SelectOperators(func(claimant int) bool { return slices.Contains(v.lossClaims[claimant], keyID) })
+		claimants := v.env.SelectOperators(func(claimant int) bool {
+			claim := v.lossClaims[claimant]
+			return v.env.Monotonic < claim.expiresAt && slices.Contains(claim.keyIDs, keyID)
+		})
 		if claimants.Len() > v.env.GetMaxFaultCount() {
 			v.lostKeys[keyID] = true
 		}

@@ -23,7 +23,8 @@ func (d *Directory) ListShareDirectories(networkID protocol.Hash) ([]string, err
 	if err := errors.Join(rootErr, copyErr, relativeErr); err != nil {
 		return nil, fmt.Errorf("share_copy_directory: %w", err)
 	} else if filepath.IsLocal(relative) {
-		return nil, fmt.Errorf("share_copy_directory %q: expected a path outside %s, whose backup would keep erased shares",
+		return nil, fmt.Errorf(
+			"share_copy_directory %q: expected a path outside %s, whose backup would keep erased shares",
 			d.Config.ShareCopyDirectory, root)
 	}
 	name := fmt.Sprintf("%.16s-%.16s", networkID.String(), d.GetPublicKey().String())

@@ -45,7 +45,10 @@ func (d *dealer) runJob(job rotation.Job) rotation.Result {
 		d.shareKey = nil
 		return result
 	case rotation.CheckDispute:
-		return rotation.DisputeChecked{AttemptResult: rotation.AttemptResult{ExpiryRound: job.ExpiryRound}, Culprit: findCulprit(job)}
+		return rotation.DisputeChecked{
+			AttemptResult: rotation.AttemptResult{ExpiryRound: job.ExpiryRound},
+			Culprit:       findCulprit(job),
+		}
 	case rotation.ForgetShareKey:
 		d.shareKey = nil
 		return nil
@@ -53,7 +56,8 @@ func (d *dealer) runJob(job rotation.Job) rotation.Result {
 	panic(fmt.Sprintf("keyring: unknown job type %T", job))
 }
 
-// verifyDealings disputes the first invalid dealing. The revealed key opens only shares of a key that is never approved.
+// verifyDealings disputes the first invalid dealing. The revealed key opens only shares of a key that is never
+// approved.
 func (d *dealer) verifyDealings(job rotation.StoreShare) *rotation.Dispute {
 	for offset, dealing := range job.Dealings {
 		if job.Ceremony.VerifyDealing(offset+1, dealing, d.self, d.shareKey) != nil {

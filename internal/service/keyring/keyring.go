@@ -102,7 +102,8 @@ func (s *Service) setKeys(keys rotation.SetKeys) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.keys = keys
-	maps.DeleteFunc(s.shares, func(keyID protocol.Hash, file *shareFile) bool { return !keys.NeedsShare(keyID, file.expiryRound) })
+	maps.DeleteFunc(s.shares,
+		func(keyID protocol.Hash, file *shareFile) bool { return !keys.NeedsShare(keyID, file.expiryRound) })
 	maps.DeleteFunc(s.cache, func(keyID protocol.Hash, _ *roundrecord.Key) bool { return !keys.NeedsShare(keyID, 0) })
 	s.requestPass()
 }

@@ -35,9 +35,13 @@ type member struct {
 func startMember(t *testing.T, self int, directories ...string) *member {
 	m := &member{t: t, results: make(chan machine.Result, 16)}
 	m.Service = cryptotest.Must(keyring.New(keyring.Config{
-		Network: network.Network, Self: self, Secret: network.IdentityKeys[self-1].Seed(), Directories: directories,
-		EncodeFirstShare: network.KeyShares[self-1].EncodeSecrets, Deliver: func(result machine.Result) { m.results <- result },
-		Logger: slog.New(slog.NewTextHandler(t.Output(), nil)),
+		Network:          network.Network,
+		Self:             self,
+		Secret:           network.IdentityKeys[self-1].Seed(),
+		Directories:      directories,
+		EncodeFirstShare: network.KeyShares[self-1].EncodeSecrets,
+		Deliver:          func(result machine.Result) { m.results <- result },
+		Logger:           slog.New(slog.NewTextHandler(t.Output(), nil)),
 	}))
 	t.Cleanup(m.Close)
 	return m
@@ -109,7 +113,11 @@ func TestShareSurvivesDamageToEitherCopy(t *testing.T) {
 		held := runJob[rotation.SharesHeld](m, keys)
 		m.Start(rotation.SetKeys{Schedule: keys.Schedule, JointKeys: held.Keys})
 		actual, err := m.EncodeShare(firstLabel)
-		if _, decodeErr := cryptotest.Must(m.FindKey(firstLabel)).Committee.DecodeKeyShare(1, actual); err != nil || decodeErr != nil {
+		if _, decodeErr := cryptotest.Must(m.FindKey(firstLabel)).Committee.DecodeKeyShare(
+			1,
+			actual,
+		); err != nil ||
+			decodeErr != nil {
 			t.Fatalf("after damage to %s: %v", path, errors.Join(err, decodeErr))
 		}
 		m.waitForFiles(1)
@@ -165,15 +173,23 @@ func TestDisputeNamesTheLiar(t *testing.T) {
 		"valid share":         {valid, rotation.Dispute{Dealer: 3, PrivateKey: stored.Dispute.PrivateKey}, 1},
 		"another private key": {valid, rotation.Dispute{Dealer: 3, PrivateKey: [32]byte{9}}, 1},
 	} {
-		check := rotation.CheckDispute{Attempt: attempt, Ceremony: job.Ceremony, Dealing: testCase.dealing, Accuser: 1, Dispute: testCase.dispute}
+		check := rotation.CheckDispute{
+			Attempt:  attempt,
+			Ceremony: job.Ceremony,
+			Dealing:  testCase.dealing,
+			Accuser:  1,
+			Dispute:  testCase.dispute,
+		}
 		if culprit := runJob[rotation.DisputeChecked](members[2], check).Culprit; culprit != testCase.expected {
 			t.Errorf("%s: culprit %d, expected %d", name, culprit, testCase.expected)
 		}
 	}
 	job.Ceremony.ShareKeys[2] = [32]byte{}
-	created := runJob[rotation.DealingCreated](members[1], rotation.CreateDealing{Attempt: attempt, Ceremony: job.Ceremony})
+	created := runJob[rotation.DealingCreated](members[1],
+		rotation.CreateDealing{Attempt: attempt, Ceremony: job.Ceremony})
 	if created.InvalidRecipient != 3 || created.Err != nil {
-		t.Errorf("recipient %d and error %v for a share key of small order, expected 3", created.InvalidRecipient, created.Err)
+		t.Errorf("recipient %d and error %v for a share key of small order, expected 3", created.InvalidRecipient,
+			created.Err)
 	}
 }
 

@@ -89,7 +89,8 @@ func (f *shareFile) writeTo(directory string) error {
 	if err := durable.MakeDirectory(directory, 0o700); err != nil {
 		return err
 	}
-	return errors.Join(writeInPlace(filepath.Join(directory, f.getName()), f.ciphertext), durable.SyncDirectory(directory))
+	return errors.Join(writeInPlace(filepath.Join(directory, f.getName()), f.ciphertext),
+		durable.SyncDirectory(directory))
 }
 
 // eraseFile overwrites and removes the file at path.

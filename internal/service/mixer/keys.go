@@ -61,7 +61,8 @@ func (w *Worker) fetchKey(ctx context.Context, round uint64) (*workerKey, error)
 	defer w.mutex.Unlock()
 	key := w.keys[response.ID]
 	if key == nil {
-		committee, err := decrypt.DecodeCommittee(w.Quorums.OperatorCount(), w.Quorums.Quorum(), response.Key.Commitments)
+		committee, err := decrypt.DecodeCommittee(w.Quorums.OperatorCount(), w.Quorums.Quorum(),
+			response.Key.Commitments)
 		if err != nil {
 			return nil, err
 		}

@@ -25,7 +25,9 @@ func (k *erasableKeyring) EncodeShare(round uint64) ([]byte, error) {
 }
 
 func TestWorkerKeepsNoKeyShareBetweenTasks(t *testing.T) {
-	f, erasable := newPoolFixture(t, rowCount, pool.Endpoint{Weight: 1, Address: "worker:1"}), &erasableKeyring{Keyring: keyring}
+	f, erasable := newPoolFixture(t, rowCount, pool.Endpoint{Weight: 1, Address: "worker:1"}), &erasableKeyring{
+		Keyring: keyring,
+	}
 	f.mixer.Keyring = erasable
 	list := encryptList()
 	gated := f.putGatedList(list, list)

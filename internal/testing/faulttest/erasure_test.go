@@ -65,8 +65,12 @@ func (c *Cluster) recoverShares(stolen loot, round *wire.Round) (secrets map[int
 			directory, isRead := c.T.TempDir(), make(chan machine.Result, 4)
 			c.RequireSuccess(os.WriteFile(filepath.Join(directory, filepath.Base(path)), content, 0o600))
 			thief := cryptotest.Must(keyring.New(keyring.Config{
-				Network: c.Network, Secret: identityKey.Seed(), Directories: []string{directory}, Logger: slog.New(slog.DiscardHandler),
-				EncodeFirstShare: func() []byte { return nil }, Deliver: func(result machine.Result) { isRead <- result },
+				Network:          c.Network,
+				Secret:           identityKey.Seed(),
+				Directories:      []string{directory},
+				Logger:           slog.New(slog.DiscardHandler),
+				EncodeFirstShare: func() []byte { return nil },
+				Deliver:          func(result machine.Result) { isRead <- result },
 			}))
 			thief.Start(rotation.SetKeys{Schedule: protocol.NewKeySchedule(round.KeyID)})
 			<-isRead
@@ -80,11 +84,16 @@ func (c *Cluster) recoverShares(stolen loot, round *wire.Round) (secrets map[int
 }
 
 // decryptInput returns the payload of submission, an input of round, from the secrets of a quorum.
-func (c *Cluster) decryptInput(round *wire.Round, secrets map[int][]byte, submission *protocol.Submission) protocol.Payload {
+func (c *Cluster) decryptInput(
+	round *wire.Round, secrets map[int][]byte, submission *protocol.Submission,
+) protocol.Payload {
 	directory := c.T.TempDir()
 	url := c.FormatURL(1, "/v1/rounds/%d/transcript", round.Round)
 	cryptotest.Must(c.Client.Transcripts().ExportURL(c.NewContext(), url, directory, client.ExportOptions{}))
-	records := cryptotest.Must(roundrecord.ParseTranscriptRecords(cryptotest.Must(os.ReadFile(filepath.Join(directory, protocol.RecordsFile)))))
+	records := cryptotest.Must(
+		roundrecord.ParseTranscriptRecords(
+			cryptotest.Must(os.ReadFile(filepath.Join(directory, protocol.RecordsFile)))),
+	)
 	committee := cryptotest.Must(roundrecord.DeriveKey(c.Network, round.KeyID, records.Key)).Committee
 	list, slice := cryptotest.OpenColumns(submission.Ciphertext()), decrypt.Slice{RowCount: 1, End: 1}
 	var shares []decrypt.Share
@@ -126,7 +135,9 @@ func TestEndedEpochLeavesNoShareOnDisk(t *testing.T) {
 	if len(secrets) != 3 || len(shareFiles) != 4 {
 		t.Fatalf("%d shares in %d files during the epoch, expected 3 in 4", len(secrets), len(shareFiles))
 	}
-	if payload := c.decryptInput(round, secrets, submission.Submission); sha256.Sum256(payload[:]) != submission.record.PayloadHash {
+	if payload := c.decryptInput(round, secrets, submission.Submission); sha256.Sum256(
+		payload[:],
+	) != submission.record.PayloadHash {
 		t.Fatal("the stolen shares do not decrypt the input during the epoch")
 	}
 

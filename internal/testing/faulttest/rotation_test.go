@@ -69,7 +69,10 @@ func (c *Cluster) requireOutput(entry int) *wire.Round {
 	c.T.Helper()
 	submission := c.obtainReceipt(entry)
 	round := c.WaitForRound(entry, submission.Label())
-	if ids := cryptotest.Must(c.Client.GetInputIDs(c.NewContext(), round.Header)); !slices.Contains(ids, submission.record.ID) {
+	if ids := cryptotest.Must(c.Client.GetInputIDs(c.NewContext(), round.Header)); !slices.Contains(
+		ids,
+		submission.record.ID,
+	) {
 		c.T.Fatalf("round %d lacks the submission with a receipt", round.Round)
 	}
 	c.VerifyTranscript(entry, round.Round)
@@ -143,7 +146,8 @@ func TestStaleKeyGetsNoAuthorizationOrReceipt(t *testing.T) {
 	c.StartOperators(1, 2, 3)
 	c.WaitForRound(1, c.waitForNextKey(1).NextKeyFirstLabel-1)
 	label := c.Client.GetOpenRound() + 1
-	stale := cryptotest.Must(protocol.NewEncryptor(c.Network)).Encrypt(label, testnet.GeneratePayloads(1))
+	firstKey := cryptotest.Must(protocol.NewEncryptor(c.Network))
+	stale := firstKey.Encrypt(label, testnet.GeneratePayloads(1))
 	issuer := client.New(c.Network, client.Options{})
 	defer issuer.Close()
 	if err := issuer.Authorize(label, stale, c.IssuerKey); err == nil || stale[0].IsSigned() {
@@ -151,7 +155,7 @@ func TestStaleKeyGetsNoAuthorizationOrReceipt(t *testing.T) {
 	}
 	for _, operator := range []int{1, 2} {
 		c.WaitUntil(func() error {
-			stale := cryptotest.Must(protocol.NewEncryptor(c.Network)).Encrypt(c.Client.GetOpenRound(), testnet.GeneratePayloads(1))[0]
+			stale := firstKey.Encrypt(c.Client.GetOpenRound(), testnet.GeneratePayloads(1))[0]
 			stale.Authorize(c.Network.ID, c.IssuerKey)
 			_, err := c.Client.GetOperator(operator).Submit(t.Context(), stale)
 			if err == nil {
@@ -171,15 +175,20 @@ func TestStaleKeyGetsNoAuthorizationOrReceipt(t *testing.T) {
 func TestLostSharesOfAnUpgradedNetwork(t *testing.T) {
 	c := newRotatingCluster(t, 3, 0)
 	copyDirectory := t.TempDir()
-	c.EditConfig(c.GetOperatorDirectory(2), func(config *operatordir.Config) { config.ShareCopyDirectory = copyDirectory })
+	c.EditConfig(c.GetOperatorDirectory(2),
+		func(config *operatordir.Config) { config.ShareCopyDirectory = copyDirectory })
 	c.StartOperators(1, 2)
 	draftPath := filepath.Join(t.TempDir(), "draft.json")
-	c.RequireSuccess(os.WriteFile(draftPath, c.runPetrel("network", "amend", "--network", c.GetNetworkPath(), "--rotate-keys"), 0o644))
+	c.RequireSuccess(
+		os.WriteFile(draftPath, c.runPetrel("network", "amend", "--network", c.GetNetworkPath(), "--rotate-keys"),
+			0o644),
+	)
 	for _, operator := range []int{1, 2} {
 		c.runPetrel("operator", "approve", "--dir", c.GetOperatorDirectory(operator), draftPath)
 	}
 	c.waitForStatusText(`Operator 3 blocks it, according to operators \[1 2\]`)
-	if blocked := c.readMetrics(1)[fmt.Sprintf("petrel_key_rotation_blocked{blocker=%q}", c.Network.Operators[2].Name)]; blocked != 1 {
+	series := fmt.Sprintf("petrel_key_rotation_blocked{blocker=%q}", c.Network.Operators[2].Name)
+	if blocked := c.readMetrics(1)[series]; blocked != 1 {
 		t.Errorf("petrel_key_rotation_blocked is %v for operator 3, expected 1", blocked)
 	}
 	c.requireOutput(1)

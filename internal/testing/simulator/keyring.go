@@ -53,7 +53,8 @@ func (p *process) runRotationJob(spec rotation.Job) {
 	case rotation.SetKeys:
 		isFirst := p.keys.Schedule == nil
 		p.keys = spec
-		maps.DeleteFunc(p.disk.shares, func(keyID protocol.Hash, s share) bool { return !spec.NeedsShare(keyID, s.expiryRound) })
+		maps.DeleteFunc(p.disk.shares,
+			func(keyID protocol.Hash, s share) bool { return !spec.NeedsShare(keyID, s.expiryRound) })
 		if isFirst {
 			p.scheduleStep(delay, p.reportShares)
 		}
@@ -66,7 +67,8 @@ func isInvalidFor(dealing dkg.Dealing, recipient int) bool {
 
 func (p *process) storeShare(spec rotation.StoreShare) {
 	result := rotation.ShareStored{AttemptResult: rotation.AttemptResult{ExpiryRound: spec.ExpiryRound}}
-	if offset := slices.IndexFunc(spec.Dealings, func(d dkg.Dealing) bool { return isInvalidFor(d, p.index) }); offset >= 0 {
+	if offset := slices.IndexFunc(spec.Dealings,
+		func(d dkg.Dealing) bool { return isInvalidFor(d, p.index) }); offset >= 0 {
 		result.Dispute = &rotation.Dispute{Dealer: offset + 1}
 	} else if p.usesRotationTactic(disputeValidShare) {
 		result.Dispute = &rotation.Dispute{Dealer: p.coalition.rotationVictim}
@@ -133,11 +135,12 @@ func (c *checker) checkHeaderKeys(header protocol.Header) {
 func (w *world) checkErasure(operators machine.OperatorSet) {
 	for _, n := range w.listNodes(operators) {
 		header := n.disk.headers[len(n.disk.headers)-1]
-		w.waitUntil("the erasure of ended shares", time.Minute, func() bool { return n.process.keys.PublishedRound >= header.Round })
+		w.waitUntil("the erasure of ended shares", time.Minute,
+			func() bool { return n.process.keys.PublishedRound >= header.Round })
 		for keyID, s := range n.disk.shares {
 			isNamed := keyID == header.NextKeyID || keyID == header.KeyID && header.NextKeyFirstLabel != header.Round+1
-			w.expect(isNamed || s.expiryRound > header.Round, "operator %d keeps the share with expiry_round %d after round %d",
-				n.index, s.expiryRound, header.Round)
+			w.expect(isNamed || s.expiryRound > header.Round,
+				"operator %d keeps the share with expiry_round %d after round %d", n.index, s.expiryRound, header.Round)
 		}
 	}
 }

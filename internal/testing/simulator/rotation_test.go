@@ -30,7 +30,8 @@ func TestKeysRotateOnScheduleWithoutDelayingRounds(t *testing.T) {
 		w.expectShufflers(round, allOperators)
 		w.checkErasure(allOperators)
 		firstLabel := w.checker.headers[round-1].KeyFirstLabel
-		w.expect(firstLabel == round-(round-1)%protocol.MinEpochRoundCount, "round %d has the key of label %d", round, firstLabel)
+		w.expect(firstLabel == round-(round-1)%protocol.MinEpochRoundCount, "round %d has the key of label %d", round,
+			firstLabel)
 	}
 }
 
@@ -59,7 +60,8 @@ func TestBlockedRotationKeepsKeyAndNamesOperator(t *testing.T) {
 		}
 		w.runUntil(w.getCutoff(secondKeyLabel+2), nil)
 		w.expectReceiptPublished(1)
-		w.expect(w.getNextKeyLabel() == 0 && w.checker.headers[secondKeyLabel].KeyID == w.network.ID, "tactic %d: a key is adopted", tactic)
+		w.expect(w.getNextKeyLabel() == 0 && w.checker.headers[secondKeyLabel].KeyID == w.network.ID,
+			"tactic %d: a key is adopted", tactic)
 		for _, n := range w.listNodes(w.getHonest()) {
 			failure := n.getStatus().RotationFailure
 			w.expect(failure != nil && failure.Reason == expected && failure.Blockers == newSet(4),
@@ -69,7 +71,8 @@ func TestBlockedRotationKeepsKeyAndNamesOperator(t *testing.T) {
 		w.coalition.rotationTactic = followRotation
 		w.waitForNextKey(2 * rotation.AttemptRoundCount)
 		w.runFor(time.Second)
-		w.expect(w.getNode(1).getStatus().RotationFailure == nil, "tactic %d: the failure outlasts the next key", tactic)
+		w.expect(w.getNode(1).getStatus().RotationFailure == nil, "tactic %d: the failure outlasts the next key",
+			tactic)
 	}
 }
 
@@ -102,7 +105,8 @@ func TestWithheldApprovalFindsSharesStored(t *testing.T) {
 	w.expect(w.getNextKeyLabel() == 0, "the key is adopted without the withheld approval")
 	w.coalition.deliver(w.getNode(4), w.getHonest(), 0, replica.Approvals{Amendment: complete})
 	firstLabel := w.waitForNextKey(2)
-	w.expect(firstLabel == complete.ExpiryRound+protocol.KeyDelay, "label %d, expected that of the withheld key", firstLabel)
+	w.expect(firstLabel == complete.ExpiryRound+protocol.KeyDelay, "label %d, expected that of the withheld key",
+		firstLabel)
 	w.runUntil(w.getCutoff(firstLabel-1)+time.Second, nil)
 	w.expectReceiptPublished(1)
 }
@@ -118,7 +122,8 @@ func TestOverdueRoundsUseTheirOwnKeyAndRoster(t *testing.T) {
 	w.waitForPublication(allOperators, firstLabel+protocol.MinEpochRoundCount)
 	w.expect(w.checker.publishedIn[id] == id.Label, "the submission is in round %d", w.checker.publishedIn[id])
 	for _, header := range w.checker.headers {
-		w.expect((header.KeyID == w.network.ID) == (header.Round < firstLabel), "round %d has key %s", header.Round, header.KeyID)
+		w.expect((header.KeyID == w.network.ID) == (header.Round < firstLabel), "round %d has key %s", header.Round,
+			header.KeyID)
 	}
 	w.runFor(roundDuration)
 	w.expectReceiptPublished(2)
@@ -135,11 +140,14 @@ func TestPreviousKeyLabelIsNeitherCoverNorInput(t *testing.T) {
 	w.getNode(2).submit(w.newSubmissionIDs(secondKeyLabel-1, 3)...)
 	w.getNode(3).submit(w.newSubmissionIDs(secondKeyLabel, 2)...)
 	w.runFor(4 * time.Second)
-	w.expect(len(w.checker.receipts) == 0, "%d receipts with two submissions under the new key", len(w.checker.receipts))
+	w.expect(len(w.checker.receipts) == 0, "%d receipts with two submissions under the new key",
+		len(w.checker.receipts))
 	w.getNode(3).submit(w.newSubmissionID(secondKeyLabel))
 	w.waitForPublication(allOperators, secondKeyLabel+1)
-	w.expect(len(w.checker.receipts) == 3 && len(w.checker.publishedIn) == 3 && w.checker.publishedIn[leftovers[0]] == 0,
-		"%d receipts and %d outputs, expected the 3 under the new key", len(w.checker.receipts), len(w.checker.publishedIn))
+	w.expect(
+		len(w.checker.receipts) == 3 && len(w.checker.publishedIn) == 3 && w.checker.publishedIn[leftovers[0]] == 0,
+		"%d receipts and %d outputs, expected the 3 under the new key", len(w.checker.receipts),
+		len(w.checker.publishedIn))
 }
 
 // startSecondEpoch returns a network whose scheduled rotation is far away, after the first round of its second key.
@@ -165,7 +173,8 @@ func TestLostShareTriggersRotation(t *testing.T) {
 	w.runUntil(w.getCutoff(w.getOpenRound())+time.Second, nil)
 	w.expectReceiptPublished(2)
 	for _, peer := range w.getNode(1).getStatus().Peers {
-		w.expect(lost.Contains(peer.Operator) == (peer.Cause == liveness.CauseNoKeyShare && !peer.IsAvailable), "peer %+v", peer)
+		w.expect(lost.Contains(peer.Operator) == (peer.Cause == liveness.CauseNoKeyShare && !peer.IsAvailable),
+			"peer %+v", peer)
 	}
 	w.runUntil(w.getCutoff(firstLabel-1)+roundDuration/2, nil)
 	w.expectReceiptPublished(2)
@@ -183,11 +192,19 @@ func TestAcceptedLossOfFiveSharesResumesUnderANewKey(t *testing.T) {
 	}
 	w.checker.rolledBack = lost
 	w.applyToNodes(lost, func(n *node) { clear(n.disk.shares) })
-	w.applyToNodes(newSet(5), (*node).crash)
-	w.applyToNodes(newSet(5), (*node).start)
+	w.applyToNodes(lost, (*node).crash)
+	w.applyToNodes(lost, (*node).start)
+	// The consent of operator 5 ends before the others give theirs.
+	acceptLoss(newSet(5))
+	w.runFor(roundDuration)
+	w.getNode(5).crash()
+	w.getNode(5).host.IsLossAccepted = false
+	w.getNode(5).start()
+	w.runFor(roundDuration)
 	acceptLoss(newSet(1, 2, 3, 4))
 	w.runFor(publicationDeadline / 2)
-	w.expect(len(w.checker.headers) < int(id.Label), "round %d is published with four shares and four consents", id.Label)
+	w.expect(len(w.checker.headers) < int(id.Label), "round %d is published with four shares and four consents",
+		id.Label)
 
 	w.checker.isKeyLossAllowed = true
 	acceptLoss(newSet(5))
@@ -207,10 +224,41 @@ func TestMarkerStartsRotationInAnExistingNetwork(t *testing.T) {
 	w.expect(w.checker.headers[7].HeaderKeys == protocol.HeaderKeys{}, "the header has keys without the marker")
 	for _, n := range w.listNodes(firstLeaders | newSet(1)) {
 		n.process.scheduleStep(0, func() {
-			w.expect(n.process.replica.ApproveAmendment(protocol.KeyEpochMarker.Amendment()) == nil, "the marker is refused")
+			w.expect(n.process.replica.ApproveAmendment(protocol.KeyEpochMarker.Amendment()) == nil,
+				"the marker is refused")
 		})
 	}
 	firstLabel := w.waitForNextKey(3 * rotation.AttemptRoundCount)
 	w.runUntil(w.getCutoff(firstLabel-1)+time.Second, nil)
 	w.expectReceiptPublished(1)
+}
+
+// The disks fail at any step of a round, also after some operators have signed its header.
+func TestFiveLostDisksResumeUnderANewKey(t *testing.T) {
+	t.Parallel()
+	for _, eventName := range []string{"sealed", "decided", "gate_opened", "header_signed", "header_certified"} {
+		w, lost := startSecondEpoch(t), newSet(1, 2, 3, 4, 5)
+		w.checker.isKeyLossAllowed, w.checker.isSecondHeaderAllowed = true, true
+		id, hasHappened := w.submitForReceipt(6), false
+		w.observeEvent = func(n *node, event machine.Event) {
+			hasHappened = hasHappened || n.index == 6 && event.Round == id.Label && event.Name == eventName
+		}
+		w.waitUntil(eventName, time.Minute, func() bool { return hasHappened })
+		// Five lost disks can sign for another value, so only the headers are checked.
+		w.checker.isForkAllowed = true
+		w.applyToNodes(lost, func(n *node) { n.host.IsLossAccepted = true })
+		w.replaceDisks(lost)
+		last := func() protocol.Header { return w.getNode(6).disk.headers[w.getNode(6).getPublishedRound()-1].Header }
+		w.waitUntil("a third key after "+eventName, 10*time.Minute,
+			func() bool { return last().KeyFirstLabel > secondKeyLabel })
+		w.runUntil(w.getCutoff(w.getOpenRound())+time.Second, nil)
+		round := w.submitForReceipt(1).Label
+		w.waitForPublication(allOperators, round)
+		w.expectShufflers(round, allOperators)
+		for _, n := range w.nodes {
+			w.expect(
+				w.err != nil || n.disk.headers[round-1].HeaderHash == w.getNode(6).disk.headers[round-1].HeaderHash,
+				"%s: operator %d has another header", eventName, n.index)
+		}
+	}
 }

@@ -48,7 +48,10 @@ func (c *coalition) rewriteRotationMessage(sender int, recipient *node, message 
 		if isState && c.rotationTactic == signTwoShareKeys && isVictim {
 			statement := rotation.NewStatement(protocol.TypeShareKey, state.ExpiryRound, protocol.Hash{1})
 			state.ShareKeys = append([]*rotation.SignedValue{}, state.ShareKeys...)
-			state.ShareKeys[sender-1] = &rotation.SignedValue{Value: statement.Digest, Signature: machinetest.Sign(sender, statement).Bytes}
+			state.ShareKeys[sender-1] = &rotation.SignedValue{
+				Value:     statement.Digest,
+				Signature: machinetest.Sign(sender, statement).Bytes,
+			}
 			return state
 		} else if isState && c.rotationTactic == claimLostShares && c.drawBool(50) {
 			return rotation.Shortage{LostShares: []protocol.Hash{state.Parent}}
