@@ -2,11 +2,11 @@ package transfer
 
 import (
 	"slices"
-	"time"
 
 	"petrel.example/petrel/internal/machine"
 	"petrel.example/petrel/internal/machine/cascade/job"
 	"petrel.example/petrel/internal/machine/cascade/recordlog"
+	"petrel.example/petrel/internal/machine/cascade/transfer/sources"
 )
 
 const (
@@ -14,8 +14,6 @@ const (
 	maxWitnessRank = int(job.UrgencyLateCopy - job.UrgencyWitness - 1)
 	// One faulty operator can be in dispute with both of its neighbors.
 	maxSingleFaultDisputantCount = 3
-	// From minCostlyStep on, a copy of a list costs more than the wait for a complaint.
-	minCostlyStep = time.Second
 )
 
 // Disputes has every operator fetch a list that its receiver says it cannot get.
@@ -56,7 +54,7 @@ func (d *Disputes) IsDisputed(sender *recordlog.LinkedStage) bool {
 // fault, and with costly lists, their direct downloads would delay the round more than those waits.
 func (d *Disputes) areExpected() bool {
 	return d.Timing.IsLate || d.disputants.Len() > maxSingleFaultDisputantCount &&
-		d.Timing.Step < minCostlyStep
+		d.Timing.Step < sources.MinCostlyTransfer
 }
 
 // NewDownload returns the download of the list of s, which origin must serve in its dispute with opponent.

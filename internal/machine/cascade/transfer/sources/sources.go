@@ -18,6 +18,8 @@ const (
 	retryDelay = 100 * time.Millisecond
 	// wrongContentDelay ranks a source of wrong bytes behind every slow one.
 	wrongContentDelay = time.Minute
+	// MinCostlyTransfer is the Timing.Transfer from which direct copies of a list cost more than waiting for relays.
+	MinCostlyTransfer = time.Second
 )
 
 // State is all that the planner learns of a download.
@@ -264,6 +266,7 @@ func (s *Selector[File]) ObserveError(file File, request Request) {
 func (s *Selector[File]) ObserveWrongChunk(file File, request Request) {
 	d := s.updateDownload(file, request)
 	s.delays[d.source] += wrongContentDelay
+	s.distrustRelays()
 	d.isWrong, d.retryAt = d.isWrong || d.source == d.Origin, s.now+retryDelay
 	d.assignSource(0, s.now)
 }
@@ -280,9 +283,17 @@ func (s *Selector[File]) ObserveMismatch(file File, request Request, unverifiedS
 		s.delays[d.Origin] += delay
 	default:
 		s.relayDelay, d.avoidsRelay = s.relayDelay+delay, true
+		s.distrustRelays()
 	}
 	d.fraction = 0
 	d.assignSource(0, s.now)
+}
+
+// distrustRelays ends the relaying of a round that has seen wrong bytes, unless direct copies are costly.
+func (s *Selector[File]) distrustRelays() {
+	if s.timing.Transfer < MinCostlyTransfer {
+		s.relayDelay, s.delayedRelay = wrongContentDelay, 0
+	}
 }
 
 // ObserveRestart records that the held part of file was deleted for its new source.
