@@ -78,10 +78,16 @@ func (p *Publisher) countEndorsements(header protocol.Header) {
 	}
 }
 
+// canStartAt reports whether this operator may skip the headers before round. With a new disk in an old network,
+// it has no header or decision that they could contradict, and fetching them would keep it unready for minutes.
+func (p *Publisher) canStartAt(round uint64) bool {
+	return round > maxCertifiedCount && round >= p.highest.Round && p.GetCertifiedRound() == 0 && len(p.rounds) == 0
+}
+
 // appendHeader stores the next certified header, whose signatures the caller has
 // verified. amendments is untrusted, and is used if the configuration changed.
 func (p *Publisher) appendHeader(header protocol.SignedHeader, amendments []protocol.AdoptedAmendment) bool {
-	p.isForked = p.isForked || header.Previous != p.getLatestHeader().HeaderHash
+	p.isForked = p.isForked || header.Previous != p.getLatestHeader().HeaderHash && !p.canStartAt(header.Round)
 	if p.isForked || len(p.certified) >= maxCertifiedCount {
 		return false
 	}
@@ -125,8 +131,10 @@ func (p *Publisher) findHeader(round uint64) *protocol.SignedHeader {
 		return nil
 	case round == p.published.Round:
 		return &p.published
+	case round < p.certified[0].Round:
+		return nil
 	}
-	return &p.certified[round-p.published.Round-1]
+	return &p.certified[round-p.certified[0].Round]
 }
 
 func (p *Publisher) handleStatus(sender int, status Status) {
@@ -160,6 +168,10 @@ func (p *Publisher) SendHeadersFrom(recipient int, firstRound uint64) {
 		p.env.Start(ReadHeaders{recipient, firstRound, min(lastRound, p.published.Round)})
 		return
 	}
+	if p.findHeader(firstRound) == nil { // It has been skipped.
+		p.SendLatestHeader(recipient)
+		return
+	}
 	var headers []protocol.SignedHeader
 	for round := firstRound; round <= lastRound; round++ {
 		headers = append(headers, *p.findHeader(round))
@@ -182,8 +194,9 @@ func (p *Publisher) handleHeaders(sender int, message Headers) {
 	for _, header := range message.Headers {
 		own := p.findHeader(header.Round)
 		isConflicting := own != nil && own.HeaderHash != header.HeaderHash
-		isAhead := header.Round > max(p.GetCertifiedRound()+1, p.highest.Round)
-		if !isConflicting && !isAhead && header.Round != p.GetCertifiedRound()+1 {
+		isNext := header.Round == p.GetCertifiedRound()+1 || p.canStartAt(header.Round)
+		isAhead := !isNext && header.Round > p.GetHighestRound()
+		if !isConflicting && !isAhead && !isNext {
 			continue
 		}
 		if header.Verify(p.env.Keys) != nil {

@@ -31,3 +31,31 @@ func TestHeaderWithOtherInputRootIsForkInAnyUnpublishedRound(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyAnOperatorWithoutHeadersSkipsALongHistory(t *testing.T) {
+	f := newFixture(t)
+	chain := f.buildChain(maxCertifiedCount + 3)
+	forged := chain[maxCertifiedCount]
+	forged.Signatures = forged.Signatures[1:]
+	f.HandleMessage(2, Headers{Headers: []protocol.SignedHeader{forged}})
+	f.requireRounds(0, 0)
+
+	f.HandleMessage(2, Headers{Headers: chain[maxCertifiedCount : maxCertifiedCount+2]})
+	f.HandleMessage(2, Headers{Headers: chain[:2]})
+	if job := requireEffects[PublishRounds](f, 1)[0]; job.Headers[0].Round != maxCertifiedCount+1 || f.HasHeader(2) {
+		t.Errorf("publishes from round %d, and has header 2: %t", job.Headers[0].Round, f.HasHeader(2))
+	}
+	f.restartPublisher()
+	f.HandleMessage(3, Status{Round: 5})
+	if sent := requireEffects[Headers](f, 1)[0].Headers; len(sent) != 1 || sent[0].Round != maxCertifiedCount+2 {
+		t.Errorf("answered a request for skipped headers with %d headers from round %d", len(sent), sent[0].Round)
+	}
+	f.HandleResult(RoundsPublished{Round: maxCertifiedCount + 2})
+	f.requireRounds(maxCertifiedCount+2, maxCertifiedCount+2)
+
+	// The chain from an operator's own header shows whether it is on another branch.
+	f = newFixture(t)
+	f.HandleMessage(2, Headers{Headers: chain[:1]})
+	f.HandleMessage(2, Headers{Headers: chain[maxCertifiedCount+2:]})
+	f.requireRounds(0, 1)
+}

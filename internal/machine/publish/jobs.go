@@ -58,7 +58,8 @@ type TranscriptWritten struct {
 	Err   error
 }
 
-// PublishRounds is the job of syncing and serving consecutive headers. It
+// PublishRounds is the job of syncing and serving consecutive headers. The archive fetches
+// those before them that it lacks in the background. The job
 // succeeds only once the input IDs and outputs of the last one are on disk, from
 // this operator's transcript or from a peer. Its result is RoundsPublished.
 type PublishRounds struct {

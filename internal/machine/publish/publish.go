@@ -62,7 +62,7 @@ func (r *localRound) buildHeader() protocol.Header {
 type Publisher struct {
 	env           *machine.Env
 	published     protocol.SignedHeader   // Zero before round 1.
-	certified     []protocol.SignedHeader // The consecutive headers after published.
+	certified     []protocol.SignedHeader // The consecutive headers after published, or from a later start.
 	highest       protocol.SignedHeader   // The highest header that arrived before its predecessors.
 	configuration *protocol.Configuration // As of the latest certified header.
 	rounds        map[uint64]*localRound
@@ -104,8 +104,8 @@ func (p *Publisher) GetPublishedRound() uint64 { return p.published.Round }
 // GetPublishedHeader returns the header of GetPublishedRound, or zero.
 func (p *Publisher) GetPublishedHeader() protocol.SignedHeader { return p.published }
 
-// GetCertifiedRound returns the last round up to which this operator has every certified header.
-func (p *Publisher) GetCertifiedRound() uint64 { return p.published.Round + uint64(len(p.certified)) }
+// GetCertifiedRound returns the last round up to which this operator has or has skipped every certified header.
+func (p *Publisher) GetCertifiedRound() uint64 { return p.getLatestHeader().Round }
 
 // GetHighestRound returns the highest round that is known to be certified. It is above
 // GetCertifiedRound while the headers between the two are being fetched.

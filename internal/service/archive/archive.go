@@ -10,6 +10,7 @@
 //	rounds/N/.parts/  what the Storage keeps about the files that it holds instead
 //	rounds/.network   the ID of the network, as in the entry network
 //	rounds/.first-retained  the first round that pruning has not given up
+//	rounds/.summary   the rounds that a start need not inspect
 //	rounds/.incoming/ downloads that are not verified yet
 //	evidence/         proofs of misbehaviour and the files that they name
 //

@@ -45,6 +45,12 @@ func (b *backlog) addRounds(rounds extent.Extent) {
 	}
 }
 
+func (b *backlog) hasRound(round uint64) bool {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	return b.running == round || HasRound(b.waiting, round)
+}
+
 // listRounds includes the running round.
 func (b *backlog) listRounds() RoundSet {
 	b.mutex.Lock()
@@ -71,10 +77,10 @@ func (b *backlog) takeRound(newestTaken, lastTaken uint64) uint64 {
 		return 0
 	}
 	candidates := b.waiting.Intersect(extent.NewSet(0, int64(lastTaken)))
-	if len(candidates) == 0 || b.waiting[len(b.waiting)-1].End-1 > int64(newestTaken) {
+	if len(candidates) == 0 || getLastRound(b.waiting) > newestTaken {
 		candidates = b.waiting
 	}
-	b.running = uint64(candidates[len(candidates)-1].End - 1)
+	b.running = getLastRound(candidates)
 	setMembership(&b.waiting, b.running, false)
 	return b.running
 }

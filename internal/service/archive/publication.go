@@ -123,6 +123,10 @@ func (a *Archive) serveRound(stored *record) {
 		return
 	}
 	a.mutex.Lock()
+	hasSkippedRounds := round > a.latestRound+1
+	if hasSkippedRounds {
+		a.unscannedRound = round - 1
+	}
 	if a.latestRound, a.contents = round, nil; !hasTranscript {
 		setMembership(&a.missingRounds, round, true)
 	}
@@ -130,6 +134,9 @@ func (a *Archive) serveRound(stored *record) {
 	a.advanced = make(chan struct{})
 	a.mutex.Unlock()
 
+	if hasSkippedRounds {
+		a.workers.Go(func() { a.scanEarlierRounds(round - 1) })
+	}
 	if hasTranscript {
 		_, externalBytes, _ := a.listExternalFiles(round, stored.Files) // The scan reports an error.
 		a.recordGrowth(stored, externalBytes)

@@ -20,6 +20,14 @@ func NewRoundSet(rounds ...uint64) (set RoundSet) {
 // HasRound reports whether rounds contains round.
 func HasRound(rounds RoundSet, round uint64) bool { return rounds.Contains(getRoundExtent(round)) }
 
+// getLastRound returns 0 if rounds is empty.
+func getLastRound(rounds RoundSet) uint64 {
+	if len(rounds) == 0 {
+		return 0
+	}
+	return uint64(rounds[len(rounds)-1].End - 1)
+}
+
 // setMembership adds round to rounds or removes it, and reports whether that is a change.
 func setMembership(rounds *RoundSet, round uint64, isMember bool) (hasChanged bool) {
 	switch {

@@ -5,6 +5,8 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"petrel.example/petrel/internal/platform/durable"
 	"petrel.example/petrel/protocol"
 )
@@ -24,28 +26,61 @@ const (
 // scanRounds queues the work that earlier processes left unfinished, and then goes
 // on looking for deleted files, so that they do not count as copies.
 func (a *Archive) scanRounds() {
-	for round := a.config.PublishedRound; round > 0 && a.ctx.Err() == nil; round-- {
-		if durable.IsLocalFailure(a.inspectRound(round)) {
-			a.repairer.QueueRound(round) // The repair logs the cause, and is repeated until the round can be read.
-		}
-		a.removeLeftoverFiles(a.getRoundDirectory(round))
-		a.mutex.Lock()
-		a.unscannedRound, a.contents = round-1, nil
-		a.mutex.Unlock()
-	}
+	a.scanEarlierRounds(a.config.PublishedRound)
+	defer a.storeSummary()
 	if a.config.Retention > 0 {
 		a.workers.Go(a.runPruning)
 	}
-	for round := uint64(0); a.sleep(scanInterval); {
+	summaries := rate.Sometimes{Interval: summaryInterval}
+	// The random start lets frequent restarts cover all rounds.
+	for round := rand.Uint64N(a.config.PublishedRound + 1); a.sleep(scanInterval); {
+		summaries.Do(a.storeSummary)
+		a.rescanUnreachableRounds()
 		latestRound := a.GetLatestRound()
 		// A change does not count against scanRoundCount, so a wiped disk or a returned worker is found in one pass.
 		for budget, remaining := scanRoundCount, latestRound; budget > 0 && remaining > 0 && a.ctx.Err() == nil; remaining-- {
 			round = round%latestRound + 1
-			wasUnreachable := a.isUnreachable(round)
+			wasUnreachable, wasCopied := a.isUnreachable(round), !a.copies.hasRound(round)
 			isNewLoss := !a.repairer.IsQueued(round) && isDamage(a.inspectRound(round))
+			isNewLoss = isNewLoss || wasCopied && a.copies.hasRound(round)
 			if !isNewLoss && a.isUnreachable(round) == wasUnreachable {
 				budget--
 			}
+		}
+	}
+}
+
+// scanEarlierRounds inspects the rounds up to lastRound, newest first, except for those that the summary vouches for.
+func (a *Archive) scanEarlierRounds(lastRound uint64) {
+	completeRounds := a.loadCompleteRounds(lastRound)
+	for round := lastRound; round > 0 && a.ctx.Err() == nil; round-- {
+		if HasRound(completeRounds, round) {
+			round = uint64(completeRounds[completeRounds.Find(int64(round))].Start)
+		} else {
+			if durable.IsLocalFailure(a.inspectRound(round)) {
+				a.repairer.QueueRound(round) // The repair logs the cause, and is repeated until the round can be read.
+			}
+			a.removeLeftoverFiles(a.getRoundDirectory(round))
+		}
+		a.mutex.Lock()
+		a.unscannedRound, a.contents = round-1, nil
+		a.mutex.Unlock()
+	}
+}
+
+// rescanUnreachableRounds inspects the unreachable rounds from the newest on, until one still is. The
+// periodic scan alone would leave those that a start has met before its workers connected for hours.
+func (a *Archive) rescanUnreachableRounds() {
+	for a.ctx.Err() == nil {
+		a.mutex.Lock()
+		round := getLastRound(a.unreachableRounds)
+		a.mutex.Unlock()
+		if round == 0 {
+			return
+		}
+		a.inspectRound(round)
+		if a.isUnreachable(round) {
+			return
 		}
 	}
 }

@@ -20,6 +20,8 @@ const (
 	maxConcurrentRepairs = 8
 	// sortInterval is how long a queue follows one order before it sorts its rounds again.
 	sortInterval = time.Second / 2
+	// sortIntervalPerRound keeps the sorting of years of rounds at a few percent of a core.
+	sortIntervalPerRound = 10 * time.Microsecond
 )
 
 // repairQueue is a set of rounds that need background work, with a retry time for each.
@@ -100,17 +102,27 @@ func (q *repairQueue) countRepairable(isMatch func(round uint64) bool) (count ui
 // begun to offer. latestRound comes first, because the next round needs its input
 // IDs. The others follow with the fewest holders first, and among equals the newest.
 func (q *repairQueue) listDueRounds(copies *replicaCounts, latestRound uint64) (rounds []uint64) {
-	ranks, now := make(map[uint64]int), time.Now()
+	type rankedRound struct {
+		round uint64
+		rank  int
+	}
+	var due []rankedRound
+	now := time.Now()
 	q.mutex.Lock()
 	for round, state := range q.rounds {
 		holders := copies.findSegment(round).holders
-		if !state.isRunning && (now.Sub(state.endedAt) >= max(state.retryDelay, minRetryDelay) || holders&^state.holders != 0) {
-			rounds, ranks[round] = append(rounds, round), holders.Len()
+		isDue := now.Sub(state.endedAt) >= max(state.retryDelay, minRetryDelay) || holders&^state.holders != 0
+		if !state.isRunning && isDue && round == latestRound {
+			rounds = append(rounds, round)
+		} else if !state.isRunning && isDue {
+			due = append(due, rankedRound{round, holders.Len()})
 		}
 	}
 	q.mutex.Unlock()
-	ranks[latestRound] = -1
-	slices.SortFunc(rounds, func(a, b uint64) int { return cmp.Or(cmp.Compare(ranks[a], ranks[b]), cmp.Compare(b, a)) })
+	slices.SortFunc(due, func(a, b rankedRound) int { return cmp.Or(a.rank-b.rank, cmp.Compare(b.round, a.round)) })
+	for _, next := range due {
+		rounds = append(rounds, next.round)
+	}
 	return rounds
 }
 
@@ -142,7 +154,7 @@ func (s *Service) runRepairs(queue *repairQueue, repair func(round uint64) error
 	for s.ctx.Err() == nil {
 		copies := s.getReplicaCounts()
 		rounds := queue.listDueRounds(copies, s.config.Archive.GetLatestRound())
-		sortAt := time.Now().Add(sortInterval)
+		sortAt := time.Now().Add(sortInterval + time.Duration(queue.countRounds())*sortIntervalPerRound)
 		for _, round := range rounds {
 			if s.ctx.Err() != nil || time.Now().After(sortAt) {
 				break

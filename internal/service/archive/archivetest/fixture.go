@@ -69,29 +69,36 @@ type Fixture struct {
 	results chan machine.Result
 }
 
-// NewFixture returns an empty archive that downloads from peers, in order.
-func NewFixture(t *testing.T, peers ...http.Handler) *Fixture {
-	network := GetRounds()[0].Network
-	f := &Fixture{T: t, results: make(chan machine.Result, 1)}
-	logger := slog.New(slog.NewTextHandler(t.Output(), nil))
-	f.Config.Config = archive.Config{
-		Directory: t.TempDir(), Network: network.Network, Signer: network.GetKeys(1),
+// NewConfig returns the configuration of operator 1's archive in directory, which gets its files from findRound.
+func NewConfig(
+	t *testing.T, directory string, network *testnet.Network, findRound func(round uint64) *testnet.Transcript,
+	results chan<- machine.Result,
+) archive.Config {
+	return archive.Config{
+		Directory: directory, Network: network.Network, Signer: network.GetKeys(1),
+		Storage: parts.NewStorage(directory, func() ([]pool.WorkerID, error) { return nil, nil }),
 		WriteInputFiles: func(round uint64, _ protocol.Hash, directory string) ([]protocol.ManifestEntry, error) {
-			return writeFiles(round, directory, true)
+			return writeFiles(findRound(round), directory, true)
 		},
 		LinkCascadeFiles: func(round uint64, directory string) (archive.CascadeFiles, error) {
-			files, err := writeFiles(round, directory, false)
-			records := GetLongChain()[round-1].Records
-			return archive.CascadeFiles{Mix: records.Mix, Files: files}, err
+			files, err := writeFiles(findRound(round), directory, false)
+			return archive.CascadeFiles{Mix: findRound(round).Records.Mix, Files: files}, err
 		},
 		DescribeRound: func(*wire.Round) {},
 		IsForked:      func() bool { return false },
 		ReportRound:   func(*wire.Round) {},
 		ReportResult:  func(string, error) {},
-		Deliver:       func(result machine.Result) { f.results <- result },
-		Logger:        logger,
+		Deliver:       func(result machine.Result) { results <- result },
+		Logger:        slog.New(slog.NewTextHandler(t.Output(), nil)),
 	}
-	f.Config.Storage = parts.NewStorage(f.Config.Directory, func() ([]pool.WorkerID, error) { return nil, nil })
+}
+
+// NewFixture returns an empty archive that downloads from peers, in order.
+func NewFixture(t *testing.T, peers ...http.Handler) *Fixture {
+	network := GetRounds()[0].Network
+	f := &Fixture{T: t, results: make(chan machine.Result, 1)}
+	findRound := func(round uint64) *testnet.Transcript { return GetLongChain()[round-1] }
+	f.Config.Config = NewConfig(t, t.TempDir(), network, findRound, f.results)
 	f.Config.Replication = replication.Config{
 		Network:   network.Network,
 		ListPeers: func() []int { return testnet.ListOperators(len(peers)) },
@@ -103,7 +110,7 @@ func NewFixture(t *testing.T, peers ...http.Handler) *Fixture {
 		GetFreeBytes:         func() (uint64, error) { return 1 << 30, nil },
 		GetFreeEvidenceBytes: func() (uint64, error) { return FreeEvidenceBytes, nil },
 		GetQueueDelay:        func() time.Duration { return 0 },
-		Logger:               logger,
+		Logger:               f.Config.Logger,
 	}
 	f.startServices()
 	t.Cleanup(f.Close)
@@ -160,8 +167,8 @@ func (s *responseStream) Write(data []byte) (int, error) {
 	return s.body.Write(data)
 }
 
-func writeFiles(round uint64, directory string, areInputs bool) (entries []protocol.ManifestEntry, err error) {
-	for name, content := range GetLongChain()[round-1].Files {
+func writeFiles(round *testnet.Transcript, directory string, areInputs bool) (entries []protocol.ManifestEntry, err error) {
+	for name, content := range round.Files {
 		if err == nil && slices.Contains(inputFiles, name) == areInputs {
 			entries = append(entries, roundrecord.NewManifestEntry(name, content))
 			err = os.WriteFile(filepath.Join(directory, name), content, 0o644)
@@ -205,15 +212,23 @@ func (f *Fixture) GetFilePath(round uint64, name string) string {
 	return filepath.Join(f.GetRoundDirectory(round), name)
 }
 
+// NewWriteJob returns the job that writes the transcript of round. previous is zero for round 1.
+func NewWriteJob(round *testnet.Transcript, previous protocol.SignedHeader) publish.WriteTranscript {
+	header := round.Header.Header
+	inputs := publish.Inputs{
+		Decision: round.Records.Decision, PreviousDecision: round.Records.PreviousDecision,
+		Root: header.InputRoot, Count: header.InputCount,
+	}
+	return publish.WriteTranscript{Draft: publish.Draft{Round: header.Round, Inputs: inputs, Previous: previous}, Header: header}
+}
+
 // RunWriteJob writes the transcript of round.
 func (f *Fixture) RunWriteJob(round *testnet.Transcript) error {
-	header := round.Header.Header
-	draft := publish.Draft{Round: header.Round, Inputs: publish.Inputs{Decision: round.Records.Decision, PreviousDecision: round.Records.PreviousDecision,
-		Root: header.InputRoot, Count: header.InputCount}}
-	if header.Round > 1 {
-		draft.Previous = GetLongChain()[header.Round-2].Header
+	var previous protocol.SignedHeader
+	if round.Header.Round > 1 {
+		previous = GetLongChain()[round.Header.Round-2].Header
 	}
-	f.Start(publish.WriteTranscript{Draft: draft, Header: header})
+	f.Start(NewWriteJob(round, previous))
 	return (<-f.results).(publish.TranscriptWritten).Err
 }
 
