@@ -172,13 +172,10 @@ type bulkConnection struct {
 // maxRecordSize is the most that one TLS record holds.
 const maxRecordSize = 16 << 10
 
-// Write sends the TLS records of data together. Each would otherwise pass through the
+// Write sends the TLS records of data in one system call. Each would otherwise pass through the
 // network stacks of both machines, and wake the receiver, by itself.
 func (c bulkConnection) Write(data []byte) (int, error) {
-	if len(data) > maxRecordSize {
-		c.socket.useDescriptor(func(descriptor int) { setCork(descriptor, 1) })
-		defer c.socket.useDescriptor(func(descriptor int) { setCork(descriptor, 0) })
-	}
+	c.socket.deferredRecordCount.Store(int64((len(data) - 1) / maxRecordSize))
 	return c.Conn.Write(data)
 }
 

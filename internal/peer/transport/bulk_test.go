@@ -7,6 +7,9 @@ import (
 	"testing"
 
 	"golang.org/x/sys/unix"
+
+	"petrel.example/petrel/internal/crypto/field/fieldtest"
+	"petrel.example/petrel/internal/peer/link"
 )
 
 // Each request whose response the peer does not read holds a goroutine and a buffer.
@@ -55,4 +58,28 @@ func TestBulkConnectionsBufferFewUnsentBytes(t *testing.T) {
 	if !slices.Contains(limits, maxUnsentSize) {
 		t.Errorf("the sockets have the limits %v, expected %d among them", limits, maxUnsentSize)
 	}
+}
+
+// BenchmarkBulkRequests reports the CPU time of both ends, for a clock reading and for each KiB of a response.
+func BenchmarkBulkRequests(b *testing.B) {
+	const writeCount, writeSize = 16, 256 << 10
+	nodes, data := startNodes(b, newConfigs(2)), make([]byte, writeSize)
+	nodes[0].Handle("GET /zeros", http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		link.GetFlow(request.Context()).Class = link.Control
+		for range writeCount {
+			writer.Write(data)
+		}
+	}))
+	fieldtest.MeasureCPU(b, "clock", 1, func() { nodes[0].readClock(nodes[0].peers[2]) })
+	buffer := make([]byte, writeSize)
+	fieldtest.MeasureCPU(b, "download", writeCount*writeSize>>10, func() {
+		response, err := nodes[1].Get(b.Context(), 1, 0, "/zeros")
+		if err != nil {
+			b.Fatal(err)
+		}
+		defer response.Body.Close()
+		for err == nil {
+			_, err = response.Body.Read(buffer)
+		}
+	})
 }

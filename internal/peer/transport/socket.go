@@ -1,7 +1,9 @@
 package transport
 
 import (
+	"bytes"
 	"net"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -21,6 +23,10 @@ type socket struct {
 	// These belong to the caller of collectDelivery and paceBacklog.
 	acknowledgedSize, retransmittedSize int64
 	pacingRate                          int
+
+	// deferredRecordCount is the number of TLS records that wait for the write of the record after them.
+	deferredRecordCount atomic.Int64
+	deferredRecords     *bytes.Buffer // From recordBuffers, or nil. TLS serializes the calls of Write.
 }
 
 // useDescriptor calls use, unless s is closed.
@@ -96,7 +102,32 @@ func (s *socket) Read(buffer []byte) (int, error) {
 	return count, err
 }
 
-func (s *socket) Write(buffer []byte) (int, error) {
+var recordBuffers = sync.Pool{New: func() any { return new(bytes.Buffer) }}
+
+// Write takes one TLS record.
+func (s *socket) Write(record []byte) (int, error) {
+	isDeferred := s.deferredRecordCount.Add(-1) >= 0
+	if s.deferredRecords == nil {
+		if !isDeferred {
+			return s.sendBytes(record)
+		}
+		s.deferredRecords = recordBuffers.Get().(*bytes.Buffer)
+	}
+	s.deferredRecords.Write(record)
+	if isDeferred {
+		return len(record), nil
+	}
+	_, err := s.sendBytes(s.deferredRecords.Bytes())
+	s.deferredRecords.Reset()
+	recordBuffers.Put(s.deferredRecords)
+	s.deferredRecords = nil
+	if err != nil {
+		return 0, err
+	}
+	return len(record), nil
+}
+
+func (s *socket) sendBytes(buffer []byte) (int, error) {
 	count, err := s.Conn.Write(buffer)
 	s.writtenSize.Add(int64(count))
 	if p := s.peer.Load(); p != nil {

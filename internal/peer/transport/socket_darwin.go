@@ -16,6 +16,3 @@ func restartBBR(int) {}
 
 // growReceiveBuffer leaves the buffer to autotuning.
 func growReceiveBuffer(int, int) {}
-
-// setCork does nothing, because clearing TCP_NOPUSH need not send what it has held back.
-func setCork(int, int) {}

@@ -44,8 +44,3 @@ func growReceiveBuffer(descriptor, size int) {
 	unix.SetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_RCVLOWAT, size)
 	unix.SetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_RCVLOWAT, 1)
 }
-
-// setCork makes a TCP socket hold back partial segments while value is 1.
-func setCork(descriptor, value int) {
-	unix.SetsockoptInt(descriptor, unix.IPPROTO_TCP, unix.TCP_CORK, value) // A failure costs only time.
-}
