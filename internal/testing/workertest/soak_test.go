@@ -123,7 +123,8 @@ func TestRandomFaultsBreakNoPromise(t *testing.T) {
 	checkerPath, roundCount := filepath.Join(t.TempDir(), "promisecheck"), int(*soakDuration/parameters.RoundDuration)
 	runProgram(t, 0, "go", "build", "-o", checkerPath, "petrel.example/petrel/tools/promisecheck")
 	// One label in six has two ranges.
-	checker := clustertest.StartProcess(t, exec.Command(checkerPath,
+	// The commands that the checker starts read their standard input, so they must not inherit that variable.
+	checker := clustertest.StartProcess(t, exec.Command("env", "-u", "PETREL_EXIT_WITH_PARENT", checkerPath,
 		"-petrel", clustertest.GetExecutable(t), "-network", s.GetNetworkPath(), "-issuer-key", s.GetIssuerKeyPath(),
 		"-entries", filepath.Join(s.Directory, localcluster.EntriesName), "-faults", s.schedule.Name(),
 		"-log", filepath.Join(t.ArtifactDir(), "requests.log.gz"), "-rounds", fmt.Sprint(roundCount),
@@ -132,6 +133,9 @@ func TestRandomFaultsBreakNoPromise(t *testing.T) {
 
 	var peaks [4][2]int // For each quarter of the run, and each of survivors.
 	for startTime := time.Now(); time.Since(startTime) < *soakDuration || len(s.active) > 0; time.Sleep(200 * time.Millisecond) {
+		if checker.HasExited() {
+			break
+		}
 		s.endFaults()
 		quarter := int(4 * time.Since(startTime) / *soakDuration)
 		if quarter >= len(peaks) {
