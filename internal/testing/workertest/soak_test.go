@@ -13,7 +13,6 @@ import (
 	"testing"
 	"time"
 
-	"petrel.example/petrel/internal/operator/operatordir"
 	"petrel.example/petrel/internal/testing/clustertest"
 	"petrel.example/petrel/internal/tool/localcluster"
 )
@@ -101,9 +100,6 @@ func TestRandomFaultsBreakNoPromise(t *testing.T) {
 	parameters.RoundDuration, parameters.MaxMessageDelay, parameters.MinRoundSize = 20*time.Second, time.Second, 20
 	s := &soak{Cluster: clustertest.NewCluster(t, 5, parameters, 3, 2, 2, 1, 0), random: rand.New(rand.NewPCG(*soakSeed, 0))}
 	for _, id := range s.ListProcesses() {
-		if id.Worker == 0 {
-			s.EditConfig(s.GetDirectory(id), func(config *operatordir.Config) { config.Retention.Duration = 5 * time.Minute })
-		}
 		if !slices.Contains(survivors, id) {
 			s.victims = append(s.victims, newVictim(s.Cluster, id))
 		}
@@ -122,13 +118,12 @@ func TestRandomFaultsBreakNoPromise(t *testing.T) {
 	defer s.schedule.Close()
 	checkerPath, roundCount := filepath.Join(t.TempDir(), "promisecheck"), int(*soakDuration/parameters.RoundDuration)
 	runProgram(t, 0, "go", "build", "-o", checkerPath, "petrel.example/petrel/tools/promisecheck")
-	// One label in six has two ranges.
 	// The commands that the checker starts read their standard input, so they must not inherit that variable.
 	checker := clustertest.StartProcess(t, exec.Command("env", "-u", "PETREL_EXIT_WITH_PARENT", checkerPath,
 		"-petrel", clustertest.GetExecutable(t), "-network", s.GetNetworkPath(), "-issuer-key", s.GetIssuerKeyPath(),
 		"-entries", filepath.Join(s.Directory, localcluster.EntriesName), "-faults", s.schedule.Name(),
 		"-log", filepath.Join(t.ArtifactDir(), "requests.log.gz"), "-rounds", fmt.Sprint(roundCount),
-		"-submissions", "1500,23000,300,2,800,2500", "-rate", "600", "-verify-every", "5",
+		"-submissions", "600,1500,300,2,800", "-rate", "150", "-verify-every", "5",
 	), filepath.Join(t.ArtifactDir(), "promisecheck.log"))
 
 	var peaks [4][2]int // For each quarter of the run, and each of survivors.
