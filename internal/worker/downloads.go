@@ -19,6 +19,10 @@ func (d *downloads) WaitForRound(ctx context.Context, round uint64) error {
 	return nil
 }
 
+func (d *downloads) OpenInputIDs(round uint64) (api.File, error) {
+	return d.openFile(parts.FileKey{Round: round, Name: protocol.InputsFile, IsList: true})
+}
+
 func (d *downloads) OpenOutputs(round uint64) (api.File, error) {
 	return d.openFile(parts.FileKey{Round: round, Name: protocol.OutputsFile, IsList: true})
 }

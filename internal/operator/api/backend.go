@@ -36,6 +36,8 @@ type RoundFiles interface {
 	// WaitForRound returns nil once round is published, or the error of ctx. Any other
 	// error means that the operator has stopped publishing.
 	WaitForRound(ctx context.Context, round uint64) error
+	// OpenInputIDs opens a published round's sorted input IDs, as roundrecord.EncodeIDs writes them.
+	OpenInputIDs(round uint64) (File, error)
 	// OpenOutputs opens a published round's sorted payloads, protocol.PayloadSize bytes each.
 	OpenOutputs(round uint64) (File, error)
 	// OpenTranscriptFile opens one file of a published round's transcript. name
@@ -67,9 +69,7 @@ type Backend interface {
 	GetRound(round uint64) (*wire.Round, error)
 	// GetTrace returns the trace of a published round, or nil if there is none.
 	GetTrace(round uint64) *wire.Trace
-	// OpenInputIDs opens a published round's sorted input IDs, as roundrecord.EncodeIDs writes them.
-	OpenInputIDs(round uint64) (File, error)
-	// OpenUncheckedInputIDs opens the same bytes.
+	// OpenUncheckedInputIDs opens the same bytes as OpenInputIDs.
 	OpenUncheckedInputIDs(round uint64) (UncheckedFile, error)
 	// StoreInputIndex keeps the nodes of a published round's roundrecord.InputIndex, and may lose them.
 	StoreInputIndex(round uint64, nodes []byte) error

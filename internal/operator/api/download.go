@@ -51,7 +51,7 @@ func (s *Server) serveInputIDs(writer http.ResponseWriter, request *http.Request
 		return err
 	}
 	return s.serveDownload(writer, request, download{pool: s.resultDownloads, contentType: binaryContentType,
-		openFile: func() (File, error) { return s.backend.OpenInputIDs(number) }})
+		openFile: func() (File, error) { return s.files.OpenInputIDs(number) }})
 }
 
 func (s *Server) serveTranscriptFile(writer http.ResponseWriter, request *http.Request) error {

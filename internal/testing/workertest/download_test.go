@@ -87,17 +87,21 @@ func TestWorkersServeTranscriptsAndOutputs(t *testing.T) {
 	}
 
 	// The coordinator has the IDs: 80 bytes for each row, and 40 for each of the previous round, which round 1 lacks.
-	poolBytesBefore, apiBytesBefore, directory := countLANBytes(c, 1), apiBytes.Load(), t.TempDir()
-	_, err = c.Client.Transcripts().ExportURL(c.NewContext(), workerURL+transcriptPath, directory, client.ExportOptions{})
-	c.RequireSuccess(err)
-	poolRowSize := (countLANBytes(c, 1) - poolBytesBefore) / float64(len(payloads))
-	apiRowSize := float64(apiBytes.Load()-apiBytesBefore) / float64(len(payloads))
-	t.Logf("the coordinator moved %.1f bytes a row in the pool's calls, and %.1f through its API", poolRowSize, apiRowSize)
-	if poolRowSize+apiRowSize >= 100 {
-		t.Error("expected under 100 in all")
+	// It sends them for the first download only, whichever worker serves the next.
+	for index, maxRowSize := range []float64{100, 5} {
+		poolBytesBefore, apiBytesBefore, directory := countLANBytes(c, 1), apiBytes.Load(), t.TempDir()
+		url := "http://" + entries[1][index]
+		_, err = c.Client.Transcripts().ExportURL(c.NewContext(), url+transcriptPath, directory, client.ExportOptions{})
+		c.RequireSuccess(err)
+		poolRowSize := (countLANBytes(c, 1) - poolBytesBefore) / float64(len(payloads))
+		apiRowSize := float64(apiBytes.Load()-apiBytesBefore) / float64(len(payloads))
+		t.Logf("the coordinator moved %.1f bytes a row in the pool's calls, and %.1f through its API", poolRowSize, apiRowSize)
+		if poolRowSize+apiRowSize >= maxRowSize {
+			t.Errorf("expected under %.0f in all", maxRowSize)
+		}
+		_, err = verify.Transcript(c.NewContext(), c.Network, os.DirFS(directory))
+		c.RequireSuccess(err)
 	}
-	_, err = verify.Transcript(c.NewContext(), c.Network, os.DirFS(directory))
-	c.RequireSuccess(err)
 
 	submissionsPath := transcriptPath + "/" + protocol.SubmissionsFile
 	for _, test := range []struct {
@@ -110,6 +114,7 @@ func TestWorkersServeTranscriptsAndOutputs(t *testing.T) {
 		{http.MethodGet, outputsPath, http.Header{"If-None-Match": outputs.header["Etag"]}, http.StatusNotModified},
 		{http.MethodGet, outputsPath + "?encoding=other", nil, http.StatusBadRequest},
 		{http.MethodPost, outputsPath, nil, http.StatusMethodNotAllowed},
+		{http.MethodGet, "/v1/rounds/1/inputs", http.Header{"Range": {"bytes=41-400000"}}, http.StatusPartialContent},
 		{http.MethodHead, submissionsPath, nil, http.StatusOK},
 		{http.MethodGet, submissionsPath, http.Header{"Range": {"bytes=-5"}}, http.StatusPartialContent},
 		{http.MethodGet, submissionsPath, http.Header{"Range": {"bytes=999999999-"}}, http.StatusRequestedRangeNotSatisfiable},

@@ -3,6 +3,7 @@ package parts
 import (
 	"context"
 	"errors"
+	"io"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -33,12 +34,12 @@ type FileKey struct {
 	IsList bool
 }
 
-// location is a file whose parts are all on the workers of one layout.
+// location is a file whose parts are all on the workers of one layout, or an ID file, which has none.
 type location struct {
-	Entry         protocol.ManifestEntry
-	Parts         []part
-	WorkerIndexes []int // Parallel to Parts.
-	IsMixing      bool
+	Entry              protocol.ManifestEntry
+	Parts              []part
+	WorkerIndexes      []int // Parallel to Parts.
+	IsIDFile, IsMixing bool
 }
 
 const (
@@ -72,6 +73,7 @@ func (c Catalog) Register(layout *pool.Layout) {
 		source, err := c.findSource(ctx, key)
 		return source.ChunkHashes, err
 	})
+	storedChunkMethod.Handle(layout.Mux, c.readChunk)
 	damageMethod.Handle(layout.Mux, func(_ context.Context, round uint64) (pool.Empty, error) {
 		c.Archive.ReportDamage(round)
 		return pool.Empty{}, nil
@@ -79,17 +81,20 @@ func (c Catalog) Register(layout *pool.Layout) {
 	mixingMethod.Handle(layout.Mux, func(context.Context, pool.Empty) (bool, error) { return c.IsMixing(), nil })
 }
 
+func (c Catalog) openFile(key FileKey) (*archive.File, error) {
+	if key.IsList {
+		return c.Archive.OpenList(key.Round, key.Name)
+	}
+	return c.GetTranscriptArchive().OpenTranscriptFile(key.Round, key.Name)
+}
+
 // findSource returns as soon as ctx is done. An opening can queue behind the hashing
 // of other files, and the next layout waits for every handler of this one.
 func (c Catalog) findSource(ctx context.Context, key FileKey) (archive.Source, error) {
-	openFile := c.GetTranscriptArchive().OpenTranscriptFile
-	if key.IsList {
-		openFile = c.Archive.OpenList
-	}
 	var source archive.Source
 	done := make(chan error, 1)
 	go func() {
-		file, err := openFile(key.Round, key.Name)
+		file, err := c.openFile(key)
 		if err == nil {
 			source, err = file.Source, file.Close()
 		}
@@ -109,10 +114,10 @@ func (c Catalog) locateFile(ctx context.Context, key FileKey, workers []pool.Mem
 		return location{}, err
 	}
 	joined, isJoined := source.Stored.(joinedFile)
-	if !isJoined {
+	found := location{Entry: source.Entry, IsMixing: c.IsMixing(), IsIDFile: slices.Contains(idFileNames, key.Name)}
+	if !isJoined && !found.IsIDFile {
 		return location{}, errNotOnWorkers
 	}
-	found := location{Entry: source.Entry, IsMixing: c.IsMixing()}
 	for _, p := range joined.parts {
 		index := slices.Index(workers, p.holder)
 		if index < 0 {
@@ -134,6 +139,8 @@ type Reader struct {
 
 // NewReader returns the reader of the worker that has the view layout.
 func NewReader(layout *pool.Layout) *Reader {
+	cache := &chunkCache{layout: layout, chunks: map[chunkID]*cachedChunk{}}
+	cachedChunkMethod.Handle(layout.Mux, cache.getChunk)
 	return &Reader{layout: layout, mixingUpdates: rate.Sometimes{Interval: mixingInterval}}
 }
 
@@ -155,16 +162,20 @@ func (r *Reader) IsMixing() bool {
 	return r.isMixing.Load()
 }
 
-// Open fails unless the coordinator would serve the file, and the workers have all of it.
+// Open fails unless the coordinator would serve the file, and the workers have or can cache all of it.
 // The error does not tell those cases apart.
 func (r *Reader) Open(key FileKey) (*archive.File, error) {
 	found, err := r.findLocation(key)
 	if err != nil {
 		return nil, err
 	}
-	file := catalogedFile{joinedFile{size: found.Entry.Size}, r.layout, key}
+	joined := joinedFile{size: found.Entry.Size}
 	for index, p := range found.Parts {
-		file.parts = append(file.parts, locatePart(key.Round, p, r.layout.Workers[found.WorkerIndexes[index]]))
+		joined.parts = append(joined.parts, locatePart(key.Round, p, r.layout.Workers[found.WorkerIndexes[index]]))
+	}
+	file := catalogedFile{joined, r.layout, key, found.Entry.Size}
+	if found.IsIDFile {
+		file.ReaderAt = cachedFile{r.layout, key, found.Entry.Hash}
 	}
 	return r.checker.Open(file, found.Entry, func() {
 		r.locations.Delete(key)
@@ -188,10 +199,13 @@ func (r *Reader) findLocation(key FileKey) (location, error) {
 
 // catalogedFile gets its chunk hashes from the coordinator's cache, so that a pool hashes a file only once.
 type catalogedFile struct {
-	joinedFile
+	io.ReaderAt
 	layout *pool.Layout
 	key    FileKey
+	size   int64
 }
+
+func (catalogedFile) Close() error { return nil }
 
 // HashChunks implements archive.StoredFile.
 func (f catalogedFile) HashChunks() (size int64, hashes []byte, err error) {

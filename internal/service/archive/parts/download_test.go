@@ -29,7 +29,7 @@ func TestReaderFollowsTheCoordinator(t *testing.T) {
 		if actual, err := io.ReadAll(file); err != nil || len(actual) == 0 || string(actual) != string(expected) {
 			t.Errorf("read %d bytes with error %v, expected the coordinator's %d", len(actual), err, len(expected))
 		}
-		if _, err := reader.Open(parts.FileKey{Round: 1, Name: protocol.InputsFile}); err == nil {
+		if _, err := reader.Open(parts.FileKey{Round: 1, Name: protocol.ManifestFile}); err == nil {
 			t.Error("a file of the coordinator has opened")
 		}
 
