@@ -162,6 +162,7 @@ type route struct {
 // The paths that workers serve too, besides those of submissions.
 const (
 	lookupPath         = "/v1/submissions/{id}"
+	inputsPath         = "/v1/rounds/{round}/inputs"
 	outputsPath        = "/v1/rounds/{round}/outputs"
 	transcriptFilePath = "/v1/rounds/{round}/transcript/{file}"
 )
@@ -174,7 +175,7 @@ func (s *Server) listRoutes() []route {
 		{http.MethodGet, "/v1/rounds/latest", s.serveLatestRound},
 		{http.MethodGet, "/v1/rounds/{round}", s.serveRound},
 		{http.MethodGet, "/v1/rounds/{round}/trace", s.serveTrace},
-		{http.MethodGet, "/v1/rounds/{round}/inputs", s.serveInputIDs},
+		{http.MethodGet, inputsPath, s.serveInputIDs},
 		{http.MethodGet, outputsPath, s.serveOutputs},
 		{http.MethodGet, transcriptFilePath, s.serveTranscriptFile},
 		{http.MethodGet, "/v1/network", s.serveNetwork},

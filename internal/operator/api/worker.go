@@ -59,6 +59,7 @@ func NewWorkerServer(config Config, backend WorkerBackend, coordinatorURL *url.U
 	s.addRoutes(route{http.MethodPost, "/v1/submissions", s.serveSubmission})
 	s.addRoutes(route{http.MethodPost, "/v1/submissions/batch", s.serveBatch})
 	s.addLookupRoute(backend.GetLayout, forward)
+	s.addRoutes(route{http.MethodGet, inputsPath, serveOrForward(s.serveInputIDs, forward)})
 	s.addRoutes(route{http.MethodGet, outputsPath, serveOrForward(s.serveOutputs, forward)})
 	s.addRoutes(route{http.MethodGet, transcriptFilePath, serveOrForward(s.serveTranscriptFile, forward)})
 	s.addRoutes(route{http.MethodGet, "/healthz", s.serveHealth})
