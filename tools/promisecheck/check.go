@@ -24,6 +24,7 @@ func containsID(sortedIDs []submissionID, id submissionID) bool {
 }
 
 func (r *record) checkAll() {
+	r.hasAllFaults = true
 	for number := 1; number < len(r.rounds); number++ {
 		if r.checkRound(number); number >= r.firstLabel {
 			r.checkDeadline(number)
@@ -225,7 +226,7 @@ func (r *record) isRecoveringThroughout(a attempt) bool {
 func (r *record) checkAttempts(label int) {
 	for _, a := range r.rounds[label].attempts {
 		// Only coordinators are probed, so nothing else shows that a worker was paused.
-		mayBePaused := a.isAtWorker && r.hasFault(a.operator, a.start, a.end)
+		mayBePaused := a.isAtWorker && (!r.hasAllFaults || r.hasFault(a.operator, a.start, a.end))
 		elapsed := a.end.Sub(a.start)
 		if elapsed > replyLimit && a.status != statusConnectionError && !mayBePaused && r.getResponsiveTime(a) > replyLimit {
 			r.addViolation("reply", "operator %d kept answering /readyz, but held a submission with label %d for %v (status %d)",

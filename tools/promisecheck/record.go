@@ -15,13 +15,14 @@ type record struct {
 	firstLabel int
 	output     io.Writer
 
-	mutex       sync.Mutex
-	rounds      []roundRecord // Indexed by round number or label; element 0 is unused.
-	submissions map[submissionID]*submission
-	lookups     []lookup
-	probes      map[int][]probe // By operator, in time order.
-	faults      []fault
-	violations  map[string]map[string]bool // The distinct messages for each promise.
+	mutex        sync.Mutex
+	rounds       []roundRecord // Indexed by round number or label; element 0 is unused.
+	submissions  map[submissionID]*submission
+	lookups      []lookup
+	probes       map[int][]probe // By operator, in time order.
+	faults       []fault
+	hasAllFaults bool                       // The schedule is read only at the end.
+	violations   map[string]map[string]bool // The distinct messages for each promise.
 }
 
 type roundRecord struct {
