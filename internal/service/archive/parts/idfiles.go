@@ -6,6 +6,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/klauspost/compress/zstd"
+
 	"petrel.example/petrel/internal/crypto/contenthash"
 	"petrel.example/petrel/internal/platform/memorylimit"
 	"petrel.example/petrel/internal/pool"
@@ -25,6 +27,7 @@ const (
 var idFileNames = []string{protocol.InputsFile, protocol.PreviousInputsFile, protocol.BatchesFile}
 
 // A worker calls cachedChunkMethod on the chunk's worker, which calls storedChunkMethod on the coordinator.
+// That compresses its result, since a fifth of each ID is its label.
 const (
 	cachedChunkMethod pool.Method[chunkRequest, []byte] = "parts.cachedChunk"
 	storedChunkMethod pool.Method[chunkRequest, []byte] = "parts.storedChunk"
@@ -49,7 +52,7 @@ func (c Catalog) readChunk(_ context.Context, request chunkRequest) ([]byte, err
 	offset, length := contenthash.LocateChunk(file.Size(), request.Index)
 	data := make([]byte, length)
 	_, err = file.ReadAt(data, offset)
-	return data, err
+	return zstd.EncodeTo(nil, data), err
 }
 
 // chunkCache is a worker's share of the chunks. When it is full, it drops the oldest.
@@ -73,6 +76,9 @@ func (c *chunkCache) getChunk(ctx context.Context, request chunkRequest) ([]byte
 	defer chunk.mutex.Unlock()
 	if chunk.data == nil {
 		data, err := storedChunkMethod.Call(ctx, c.layout.Coordinator, request)
+		if err == nil {
+			data, err = zstd.DecodeTo(nil, data)
+		}
 		if err != nil {
 			return nil, err
 		}
