@@ -91,3 +91,14 @@ func TestSilenceIsToleratedInProportionToTheAttemptsWork(t *testing.T) {
 		}
 	}
 }
+
+func TestOperatorThatReportsAFaultIsNotAwaited(t *testing.T) {
+	r := newFixture().decideRound(2_000_000)
+	r.finishInput()
+	r.runFor(12 * time.Second)
+	r.fixture.suspected.Add(5)
+	r.fixture.faulty.Add(5)
+	if r.runFor(timing.PlanInterval); !r.accuser.hasAccused(5) {
+		t.Error("operator 5 is not accused")
+	}
+}

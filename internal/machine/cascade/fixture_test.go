@@ -26,10 +26,10 @@ var decidedInput = roundrecord.ChainInput{Round: testRound, InputRoot: protocol.
 // fixture is an operator whose peers serve the files of every announced chain with valid proofs.
 type fixture struct {
 	*Cascade
-	jobs      []machine.Job
-	suspected machine.OperatorSet
-	stopped   machine.OperatorSet
-	idleTimes [10]time.Duration
+	jobs              []machine.Job
+	faulty, suspected machine.OperatorSet
+	stopped           machine.OperatorSet
+	idleTimes         [10]time.Duration
 
 	workerCount         int
 	rowTime, ownRowTime time.Duration
@@ -38,6 +38,8 @@ type fixture struct {
 func (f *fixture) IsSuspected(operator int) bool { return f.suspected.Contains(operator) }
 
 func (f *fixture) GetIdleTime(operator int) time.Duration { return f.idleTimes[operator] }
+
+func (f *fixture) ReportsFault(operator int) bool { return f.faulty.Contains(operator) }
 
 func (f *fixture) HasStopped(operator int) bool { return f.stopped.Contains(operator) }
 

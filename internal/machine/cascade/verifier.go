@@ -80,7 +80,8 @@ func (v *verifier) hasLostFile(c *recordlog.Chain) bool {
 		return v.work.GetHash(d.File) != d.Hash && holders&^unreachable == 0
 	}
 	for index, s := range c.Lineage {
-		if unreachable.Contains(s.Operator) && slices.ContainsFunc(c.ListProofFiles(index), isLost) {
+		// An excluded prover can be back without its files, as after the loss of a worker.
+		if (unreachable | v.attempt.Excluded).Contains(s.Operator) && slices.ContainsFunc(c.ListProofFiles(index), isLost) {
 			return true
 		}
 	}

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"slices"
 	"time"
 
 	"petrel.example/petrel/internal/machine/cascade/measurement"
@@ -75,3 +76,11 @@ func (r *Replica) getCause() liveness.Cause {
 type cascadePeers struct{ *liveness.Detector }
 
 func (p cascadePeers) IsSuspected(operator int) bool { return p.IsExcluded(operator) }
+
+// ReportsFault ignores CauseCatchingUp, which follows a pause.
+func (p cascadePeers) ReportsFault(operator int) bool {
+	return slices.ContainsFunc(p.GetPeers(), func(peer liveness.PeerStatus) bool {
+		isPassing := peer.Cause == liveness.CauseCatchingUp || peer.Cause == liveness.CausePartlyConnected
+		return peer.Operator == operator && peer.Cause != "" && !isPassing
+	})
+}

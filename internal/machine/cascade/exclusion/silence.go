@@ -22,6 +22,8 @@ type FailureDetector interface {
 	GetIdleTime(operator int) time.Duration
 	// HasStopped reports whether operator was sending frequent heartbeats, and no operator receives them any more.
 	HasStopped(operator int) bool
+	// ReportsFault reports whether operator is heard, and says that it cannot finish a round.
+	ReportsFault(operator int) bool
 	// GetTimeout returns the idle time after which a peer is suspected. It grows with the load.
 	GetTimeout() time.Duration
 }
@@ -128,7 +130,8 @@ func (s *Silences) GetAwaited() (awaited machine.OperatorSet) {
 	allowance := min(epoch%2*epoch*minOutageAllowance, maxOutageAllowance)
 	for peer := range (s.unreachable & s.env.GetPeers()).All() {
 		silence := max(s.detector.GetIdleTime(peer), s.detector.GetTimeout()+s.outageTimes[peer])
-		if s.outageTimes[peer] < allowance || silence < min(s.limits.PauseAllowance, MaxPauseAllowance) {
+		mayBePaused := silence < min(s.limits.PauseAllowance, MaxPauseAllowance) && !s.detector.ReportsFault(peer)
+		if s.outageTimes[peer] < allowance || mayBePaused {
 			awaited.Add(peer)
 		}
 	}
