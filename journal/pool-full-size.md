@@ -129,3 +129,8 @@ The answer is in [slow-workers.md](slow-workers.md), with the changes that follo
 ## The fourth question
 
 Do those changes bring R4 to its goals, on hosts that steal time, and what does each phase take now? Only 36 machines have R4's tail, so this needs R4, with eight machines for single requests.
+
+## The fifth question
+
+In those runs, machines with 20% to 45% stolen moved only 25 to 45 MB/s on the LAN and between regions, with half of their cores idle and no limit from the link scheduler. Is that BBR, whose window follows the
+lowest round-trip time and not the jitter? A small transfer benchmark on sixteen machines answers that, and has enough of them to meet some busy hosts.
