@@ -134,3 +134,9 @@ Do those changes bring R4 to its goals, on hosts that steal time, and what does 
 
 In those runs, machines with 20% to 45% stolen moved only 25 to 45 MB/s on the LAN and between regions, with half of their cores idle and no limit from the link scheduler. Is that BBR, whose window follows the
 lowest round-trip time and not the jitter? A small transfer benchmark on sixteen machines answers that, and has enough of them to meet some busy hosts.
+
+That benchmark met only light steal, and no collapse. Medians were equal. The slowest tenth of 6 MB transfers over 80 ms took 379 ms with BBR, and 163 ms with CUBIC. On the LAN it was 52 against 33 ms.
+
+## The sixth question
+
+So the cause is BBR's stale rate, the small send backlog under slow wake-ups, or the serial exchange and write of a column. Twenty rounds of 750,000 rows on R4, with the variant changing every round, separate them on the same hosts.

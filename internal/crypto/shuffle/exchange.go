@@ -13,37 +13,51 @@ import (
 	"petrel.example/petrel/internal/platform/parallel"
 )
 
-// exchangeColumn sends a finished packed column to the owners of its rows, and returns this range's output rows.
-// It consumes packed, and both are from s.buffers. No range returns rows before all hold theirs, so a
-// delayed or invalid input row stops all ranges alike, wherever the permutation sends it.
+// exchangedColumn is a column whose messages have arrived.
+type exchangedColumn struct {
+	part     partition.Part
+	step     string
+	packed   encodedColumn
+	messages [][]byte
+}
+
+// wipeMessages is needed because each shows which output rows have come from its sender.
+func (c exchangedColumn) wipeMessages() {
+	for _, message := range c.messages {
+		clearOnAllCores(message)
+	}
+}
+
+// exchangeColumn sends a finished packed column to the owners of its rows. It consumes packed, which is from s.buffers.
 func (s *Shuffler) exchangeColumn(
 	ctx context.Context, part partition.Part, step string, packed encodedColumn,
-) (encodedColumn, error) {
-	if part.CountRanges() == 1 {
-		return packed, nil
-	}
+) (exchangedColumn, error) {
 	messages := make([][]byte, part.CountRanges())
 	for k := range messages {
 		messages[k] = packed.getRows(s.routes.messageBounds[k], s.routes.messageBounds[k+1])
 	}
 	// After an error, the Exchanger may still be reading packed, so that is not recycled.
 	messages, err := part.Exchange(ctx, step, messages)
-	if err != nil {
-		return nil, err
+	return exchangedColumn{part, step, packed, messages}, err
+}
+
+// finishColumn returns this range's output rows of column, in a buffer from s.buffers. No range returns rows before
+// all hold theirs, so a delayed or invalid input row stops all ranges alike, wherever the permutation sends it.
+func (s *Shuffler) finishColumn(ctx context.Context, column exchangedColumn) (encodedColumn, error) {
+	if s.isWhole() {
+		return column.packed, nil
 	}
 	output := s.buffers.acquire()
-	err = s.unpackColumn(ctx, output, messages)
-	for _, message := range messages { // Each shows which output rows have come from its sender.
-		clearOnAllCores(message)
-	}
+	err := s.unpackColumn(ctx, output, column.messages)
+	column.wipeMessages()
 	if err == nil {
-		_, err = part.Gather(ctx, step+"/unpacked", nil)
+		_, err = column.part.Gather(ctx, column.step+"/unpacked", nil)
 	}
 	if err != nil {
 		s.buffers.release(output)
 		return nil, err
 	}
-	s.buffers.release(packed)
+	s.buffers.release(column.packed)
 	return output.getRows(0, s.rows.Count), nil
 }
 
@@ -66,7 +80,7 @@ func (s *Shuffler) unpackColumn(ctx context.Context, output encodedColumn, messa
 	})
 }
 
-// decodeColumn returns the points of a result of exchangeColumn.
+// decodeColumn returns the points of a result of finishColumn.
 func decodeColumn(ctx context.Context, column encodedColumn) (*pointColumn, error) {
 	rowCount := len(column) / group.PointSize
 	points := newPointColumn(rowCount)

@@ -191,7 +191,11 @@ func (j *proofJob) projectOutput(ctx context.Context, packed encodedColumn) erro
 // deliverOutputB exchanges, publishes and hashes column B of the output projection. With
 // several ranges, it sets j.outputB.
 func (j *proofJob) deliverOutputB(ctx context.Context, packed encodedColumn) error {
-	column, err := j.exchangeColumn(ctx, j.chain.part, "proof/column", packed)
+	exchanged, err := j.exchangeColumn(ctx, j.chain.part, "proof/column", packed)
+	if err != nil {
+		return err
+	}
+	column, err := j.finishColumn(ctx, exchanged)
 	if err != nil {
 		return err
 	}

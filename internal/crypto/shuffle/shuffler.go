@@ -100,9 +100,9 @@ func (s *Shuffler) useSecrets(ctx context.Context, run func(ctx context.Context)
 // and may run concurrently with ShuffleColumns. It makes no exchange.
 func (s *Shuffler) PrecomputePads(ctx context.Context) error {
 	return s.useSecrets(ctx, func(ctx context.Context) error {
-		// A column's arithmetic, its predecessor's delivery and input column A take a buffer each,
-		// and unpacking another.
-		s.buffers.reserve(min(2+s.part.CountRanges(), 4))
+		// A column's arithmetic, its predecessor's write and input column A take a buffer each,
+		// and so do the exchange and the unpacking between ranges.
+		s.buffers.reserve(min(1+2*s.part.CountRanges(), 5))
 		return fillChunks(ctx, s.pool.key.GetBaseTable(s.rows.Count), s.chunks)
 	})
 }
@@ -122,7 +122,7 @@ func (s *Shuffler) Precompute(ctx context.Context) error {
 
 // ShuffleColumns re-encrypts and permutes input, column by column, on all cores and as its points arrive. It
 // reads only the rows of its range. It passes its output rows of each column to write, which must not keep them.
-// The exchange and the write of a column overlap the arithmetic of the next.
+// The arithmetic, the exchange and the write of three consecutive columns overlap.
 //
 // It sends and writes only whole columns, since the order in which rows become ready is the
 // permutation. It accepts one call, since two outputs with the same pads reveal the
@@ -139,14 +139,7 @@ func (s *Shuffler) ShuffleColumns(
 		}
 		tasks, ctx := errgroup.WithContext(ctx)
 		finished := make(chan paddedColumn)
-		tasks.Go(func() error {
-			for column := range finished {
-				if err := s.deliverColumn(ctx, column, write); err != nil {
-					return err
-				}
-			}
-			return nil
-		})
+		tasks.Go(func() error { return s.deliverColumns(ctx, tasks, finished, write) })
 		tasks.Go(func() error {
 			defer close(finished)
 			return s.padColumns(ctx, input, finished)
@@ -222,9 +215,41 @@ func (s *Shuffler) addPads(ctx context.Context, column paddedColumn, input *elga
 	})
 }
 
-// deliverColumn exchanges and writes column, and keeps what the proof needs of column A.
-func (s *Shuffler) deliverColumn(ctx context.Context, column paddedColumn, write func(int, []byte) error) error {
-	output, err := s.exchangeColumn(ctx, s.part, fmt.Sprint("shuffle/column/", column.index), column.packed)
+// deliverColumns exchanges each of columns, and writes it in one of tasks once its predecessor is written.
+func (s *Shuffler) deliverColumns(
+	ctx context.Context, tasks *errgroup.Group, columns <-chan paddedColumn, write func(int, []byte) error,
+) error {
+	previousError := make(chan error, 1)
+	previousError <- nil
+	for column := range columns {
+		if s.isWhole() { // Without an exchange, a third stage would only take memory.
+			if err := s.writeColumn(ctx, column, exchangedColumn{packed: column.packed}, write); err != nil {
+				return err
+			}
+			continue
+		}
+		exchanged, err := s.exchangeColumn(ctx, s.part, fmt.Sprint("shuffle/column/", column.index), column.packed)
+		if err != nil {
+			return err
+		}
+		if err := <-previousError; err != nil {
+			exchanged.wipeMessages()
+			return err
+		}
+		tasks.Go(func() error {
+			err := s.writeColumn(ctx, column, exchanged, write)
+			previousError <- err
+			return err
+		})
+	}
+	return nil
+}
+
+// writeColumn also keeps what the proof needs of column A.
+func (s *Shuffler) writeColumn(
+	ctx context.Context, column paddedColumn, exchanged exchangedColumn, write func(int, []byte) error,
+) error {
+	output, err := s.finishColumn(ctx, exchanged)
 	if err != nil {
 		return err
 	}

@@ -18,8 +18,8 @@ const (
 	backgroundNiceness = parallel.BackgroundNiceness
 )
 
-// maxLag is the fraction of its input by which a task that keeps up lags. A shuffle holds two columns.
-const maxLag = 0.25
+// maxLag is the fraction of its input by which a task that keeps up lags. A shuffle holds three columns.
+const maxLag = 0.3
 
 // pipelineStage is a task that turns arriving files into one that the peers wait for.
 type pipelineStage struct {
