@@ -18,6 +18,7 @@ import (
 	"petrel.example/petrel/internal/service/archive/parts"
 	"petrel.example/petrel/internal/service/inputrows"
 	"petrel.example/petrel/internal/service/mixer"
+	"petrel.example/petrel/internal/service/replication"
 	"petrel.example/petrel/protocol"
 )
 
@@ -32,8 +33,8 @@ type Services struct {
 	Parts  parts.Store
 	Logger *slog.Logger
 
-	// PaceUpload is nil in the coordinator's process, where the archive uploads.
-	PaceUpload objectstore.Pacer
+	// Transport is nil in the coordinator's process, where the archive uploads and replication fetches.
+	Transport *transport.Transport
 	// StartIntake is nil in the coordinator's process, where the admission service does that work.
 	StartIntake func(*pool.Layout, *inputrows.Distributor) (stop func())
 
@@ -63,7 +64,13 @@ func (s *Services) Attach(layout *pool.Layout) (detach func(), err error) {
 		Logger:            s.Logger,
 	})
 	s.Parts.RegisterWorker(layout)
-	parts.RegisterUploader(layout, s.PaceUpload)
+	if s.Transport != nil {
+		scheduler := s.Transport.GetScheduler()
+		parts.RegisterUploader(layout, NewUploadPacer(scheduler))
+		replication.StartWorker(layout, replication.WorkerConfig{
+			Network: s.Network, Client: s.Transport, Parts: s.Parts, GetQueueDelay: scheduler.GetIncomingDelay,
+		})
+	}
 	var fileServer http.Handler = s.Files
 	if s.WrapFileServer != nil {
 		fileServer = s.WrapFileServer(s.Files)

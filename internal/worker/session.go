@@ -62,7 +62,7 @@ func startSession(directory *operatordir.WorkerDirectory, setup membership.Setup
 		peers.Close()
 		return nil, err
 	}
-	s.services.StartIntake, s.services.PaceUpload = s.intake.attachLayout, NewUploadPacer(peers.GetScheduler())
+	s.services.StartIntake, s.services.Transport = s.intake.attachLayout, peers
 	peers.Handle(bulk.Pattern, s.services.Server)
 	peers.Start()
 	return s, nil

@@ -77,7 +77,7 @@ func TestFullDiskBlamesNoPeer(t *testing.T) {
 	archivetest.RunInBubble(t, func(t *testing.T) {
 		peer := archivetest.NewCompleteFixture(t)
 		f, attemptCount := archivetest.NewFixture(t, peer, peer), 0
-		err := f.FetchFile(1, protocol.ManifestEntry{Name: protocol.OutputsFile, Size: 1}, func(string) error {
+		err := f.FetchFile(1, protocol.ManifestEntry{Name: protocol.OutputsFile, Size: 1}, nil, func(string) error {
 			attemptCount++
 			return syscall.ENOSPC
 		})

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io"
 	"os"
-	"path/filepath"
 	"time"
 
 	"petrel.example/petrel/internal/crypto/contenthash"
@@ -37,8 +36,9 @@ type Repairer interface {
 	// FetchHeader returns the header of round, with its certificate verified.
 	FetchHeader(round uint64) (protocol.SignedHeader, error)
 	// FetchFile calls install with the path of a synced, unchecked copy of a file, until one call
-	// succeeds. entry.Hash is zero for a list of which only the Merkle root is known.
-	FetchFile(round uint64, entry protocol.ManifestEntry, install func(path string) error) error
+	// succeeds. entry.Hash is zero for a list of which only the Merkle root is known. The intact chunks
+	// of remains, a damaged copy or nil, are not downloaded.
+	FetchFile(round uint64, entry protocol.ManifestEntry, remains io.ReaderAt, install func(path string) error) error
 }
 
 // isIntact reports whether stored lists the file name and the disk holds it undamaged.
@@ -129,9 +129,25 @@ func (a *Archive) restoreRecord(round uint64) (*record, error) {
 	return stored, a.writeRecord(stored)
 }
 
+// openRemains is openStoredFile, also for a file of which the Storage has lost some bytes.
+func (a *Archive) openRemains(round uint64, name string) (StoredFile, error) {
+	file, err := a.openStoredFile(round, name)
+	if errors.Is(err, ErrLost) {
+		return a.config.Storage.OpenRemains(round, name)
+	}
+	return file, err
+}
+
 // restoreFile replaces a file of round with the first copy that passes check.
 func (a *Archive) restoreFile(round uint64, entry protocol.ManifestEntry, check func(path string) error) error {
-	return a.repairer.FetchFile(round, entry, func(path string) error {
+	var remains io.ReaderAt
+	if !entry.Hash.IsZero() {
+		if file, err := a.openRemains(round, entry.Name); err == nil {
+			defer file.Close()
+			remains = file
+		}
+	}
+	return a.repairer.FetchFile(round, entry, remains, func(path string) error {
 		if err := check(path); err != nil {
 			return err
 		}
@@ -187,7 +203,7 @@ func (a *Archive) restoreList(header protocol.Header, list list) (protocol.Manif
 }
 
 // RepairTranscript restores the damaged files of a published round. If that fails, it calls
-// adopt, which must pass another operator's transcript to InstallTranscript.
+// adopt, which must pass another operator's transcript to InstallTranscript or InstallStoredTranscript.
 func (a *Archive) RepairTranscript(ctx context.Context, round uint64, adopt func(protocol.Header) error) error {
 	stored, err := a.readPublishedRecord(round)
 	if err != nil || a.isExpired(round) {
@@ -274,51 +290,4 @@ func (a *Archive) relistTranscript(round uint64) error {
 		stored.Files, stored.TranscriptVersion, stored.Round.Shufflers = manifest.Files, manifest.Version, records.ListShufflers()
 		return a.addManifest(stored)
 	})
-}
-
-// CreateIncomingDirectory returns a new directory from which files can be renamed into a
-// round's. The caller removes it, or else the next Open does.
-func (a *Archive) CreateIncomingDirectory() (string, error) {
-	if err := os.MkdirAll(a.getPath(incomingName), directoryMode); err != nil {
-		return "", err
-	}
-	return os.MkdirTemp(a.getPath(incomingName), "")
-}
-
-// CopyFile puts a synced copy of a file of round into directory. It fails unless that file matches entry.
-func (a *Archive) CopyFile(round uint64, entry protocol.ManifestEntry, directory string) error {
-	path := a.getFilePath(round, entry.Name)
-	if err := CheckFile(path, entry); err != nil {
-		return err
-	}
-	return durable.LinkOrCopy(path, filepath.Join(directory, entry.Name))
-}
-
-// InstallTranscript verifies every proof of the transcript in an incoming directory, and
-// moves its synced files into the published round, under this operator's manifest.
-func (a *Archive) InstallTranscript(ctx context.Context, round uint64, directory string) error {
-	report, err := verify.Transcript(ctx, a.config.Network, os.DirFS(directory))
-	if err != nil {
-		return err
-	}
-	err = a.updateRecord(round, func(stored *record) error {
-		if err := checkSameHeader(stored, report.Header.Header); err != nil {
-			return err
-		}
-		stored.Files, stored.TranscriptVersion, stored.Round.Shufflers = report.Manifest.Files, report.Manifest.Version, report.Shufflers
-		stored.HasUnusedObjects = stored.Bucket != ""
-		for _, entry := range stored.Files {
-			if err := os.Rename(filepath.Join(directory, entry.Name), a.getFilePath(round, entry.Name)); err != nil {
-				return err
-			}
-		}
-		if err := a.removeUnlistedFiles(stored); err != nil {
-			return err
-		}
-		return a.addManifest(stored)
-	})
-	if err == nil {
-		a.moveToStorage(round, report.Manifest.Files...)
-	}
-	return err
 }

@@ -32,6 +32,8 @@ var (
 type Storage interface {
 	// Open fails with fs.ErrNotExist for a file that it was not given.
 	Open(round uint64, name string) (StoredFile, error)
+	// OpenRemains is Open for a file with ErrLost. Only the reads of lost bytes fail.
+	OpenRemains(round uint64, name string) (StoredFile, error)
 	// CheckPresence returns nil if it has all the named files. It reads no file.
 	CheckPresence(round uint64, names []string) (Presence, error)
 	// AddCopies gives files GetCopyCount checked copies, on different machines. It calls waitForTurn between
@@ -45,6 +47,8 @@ type Storage interface {
 	Upload(ctx context.Context, request UploadRequest) error
 	// Add stores a durable copy of content, and checks that against entry.
 	Add(round uint64, entry protocol.ManifestEntry, content io.ReaderAt) error
+	// AddWholeFiles records files that one of its machines has downloaded and synced.
+	AddWholeFiles(round uint64, files []protocol.ManifestEntry) error
 	// RemoveOthers deletes all of round but the named files. It must not run concurrently with an Add to round.
 	RemoveOthers(round uint64, names []string) error
 	// GetFreeBytes returns false unless the Storage takes the files of new rounds.
@@ -185,7 +189,7 @@ func (a *Archive) copyRound(round uint64) error {
 // moveToStorage moves files of a published round that peers have supplied to where this operator's own are.
 // After a failure they stay in the round's directory.
 func (a *Archive) moveToStorage(round uint64, files ...protocol.ManifestEntry) {
-	if a.readBucket(round) != nil {
+	if a.IsInBucket(round) {
 		return
 	}
 	defer a.lockStorage(round).Unlock()

@@ -2,6 +2,7 @@ package replication
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math"
 	"os"
@@ -15,6 +16,7 @@ import (
 	"petrel.example/petrel/internal/platform/parallel"
 	"petrel.example/petrel/internal/service/archive"
 	"petrel.example/petrel/protocol"
+	"petrel.example/petrel/verify"
 )
 
 const (
@@ -25,6 +27,8 @@ const (
 	// maxOpenFiles bounds the descriptors of the download of one transcript.
 	maxOpenFiles = 8
 )
+
+var errNoSpace = errors.New("no room for backfill")
 
 // backfillLimits holds what the concurrent downloads of transcripts share.
 type backfillLimits struct {
@@ -37,15 +41,15 @@ type backfillLimits struct {
 
 // WaitUntilIdle implements archive.Repairer. It waits for the rounds in progress. If they leave no gap for a
 // whole round duration, it returns at once until there is one.
-func (s *Service) WaitUntilIdle() {
-	limits := &s.backfill
+func (f *fetcher) WaitUntilIdle() {
+	limits := &f.backfill
 	limits.idleMutex.Lock()
 	defer limits.idleMutex.Unlock()
-	for s.config.IsBusy() {
+	for f.config.IsBusy() {
 		if limits.busySince.IsZero() {
 			limits.busySince = time.Now()
 		}
-		if s.ctx.Err() != nil || time.Since(limits.busySince) > s.config.Network.RoundDuration {
+		if f.ctx.Err() != nil || time.Since(limits.busySince) > f.config.Network.RoundDuration {
 			return
 		}
 		limits.idleMutex.Unlock()
@@ -57,9 +61,9 @@ func (s *Service) WaitUntilIdle() {
 
 // newVerificationContext limits a verification to half of the cores, and to one during a round. A nice value would
 // not do: the garbage collector stops all goroutines until each thread has run, which on busy cores takes seconds.
-func (s *Service) newVerificationContext() context.Context {
-	return parallel.WithWorkerLimit(s.ctx, func() int {
-		if s.config.IsBusy() {
+func (f *fetcher) newVerificationContext() context.Context {
+	return parallel.WithWorkerLimit(f.ctx, func() int {
+		if f.config.IsBusy() {
 			return 1
 		}
 		return parallel.CountWorkers(math.MaxInt) / 2
@@ -78,13 +82,10 @@ func (s *Service) repairTranscript(round uint64) error {
 // adoptTranscript downloads the transcript of one peer after another, until the archive accepts one.
 func (s *Service) adoptTranscript(header protocol.Header) error {
 	err := s.fetchIntoStaging(stagingKey{round: header.Round}, func(peer source, target *staging) error {
-		if err := peer.downloadTranscript(header.InputCount, target); err != nil {
-			return err
+		err := s.fetchWithWorker(peer, header.InputCount)
+		if errors.Is(err, errWorkerFailed) {
+			err = s.fetchWithCoordinator(peer, header.InputCount, target)
 		}
-		s.WaitUntilIdle()
-		s.backfill.verifyMutex.Lock()
-		defer s.backfill.verifyMutex.Unlock()
-		err := s.config.Archive.InstallTranscript(s.newVerificationContext(), header.Round, target.directory)
 		if err == nil {
 			s.config.Logger.Info("verified a peer's transcript", "round", header.Round, "peer", peer.peer)
 		}
@@ -96,22 +97,51 @@ func (s *Service) adoptTranscript(header protocol.Header) error {
 	return nil
 }
 
+func (s *Service) fetchWithCoordinator(peer source, inputCount int, target *staging) error {
+	report, err := peer.fetchTranscript(inputCount, target, func(entry protocol.ManifestEntry) bool {
+		return s.config.Archive.CopyFile(peer.round, entry, target.directory) == nil
+	})
+	if err != nil {
+		return err
+	}
+	return s.config.Archive.InstallTranscript(peer.round, archive.NewVerifiedTranscript(report), target.directory)
+}
+
 // CheckFreeSpace implements archive.Repairer.
 func (s *Service) CheckFreeSpace(size int64) error {
 	return s.checkSpace(size, s.backfill.pendingBytes.Load()+size)
 }
 
 // checkSpace returns nil if a transcript of size bytes may be downloaded. pendingBytes includes it.
-func (s *Service) checkSpace(size, pendingBytes int64) error {
+func (f *fetcher) checkSpace(size, pendingBytes int64) error {
 	requiredBytes := pendingBytes + (backfillReserveFactor-1)*size
-	freeBytes, err := s.config.GetFreeBytes()
+	freeBytes, err := f.config.GetFreeBytes()
 	if err == nil && freeBytes < uint64(requiredBytes) {
-		err = fmt.Errorf("%d bytes are free for backfill, expected %d for a transcript of %d", freeBytes, requiredBytes, size)
+		err = fmt.Errorf("%w: %d bytes are free, expected %d for a transcript of %d", errNoSpace, freeBytes, requiredBytes, size)
 	}
 	return err
 }
 
-func (s source) downloadTranscript(inputCount int, target *staging) error {
+// fetchTranscript downloads into target the files for which copyLocalFile returns false, and verifies all.
+func (s source) fetchTranscript(
+	inputCount int, target *staging, copyLocalFile func(protocol.ManifestEntry) bool,
+) (*verify.Report, error) {
+	if err := s.downloadTranscript(inputCount, target, copyLocalFile); err != nil {
+		return nil, err
+	}
+	s.WaitUntilIdle()
+	s.backfill.verifyMutex.Lock()
+	defer s.backfill.verifyMutex.Unlock()
+	report, err := verify.Transcript(s.newVerificationContext(), s.config.Network, os.DirFS(target.directory))
+	if err == nil && report.Header.Round != s.round {
+		err = fmt.Errorf("the transcript is of round %d, expected %d", report.Header.Round, s.round)
+	}
+	return report, err
+}
+
+func (s source) downloadTranscript(
+	inputCount int, target *staging, copyLocalFile func(protocol.ManifestEntry) bool,
+) error {
 	text, err := s.readFile(protocol.ManifestFile, protocol.MaxManifestSize)
 	if err != nil {
 		return err
@@ -136,11 +166,12 @@ func (s source) downloadTranscript(inputCount int, target *staging) error {
 	for _, entry := range manifest.Files {
 		file := target.openFile(entry)
 		downloads.Go(func() error {
-			if s.config.Archive.CopyFile(s.round, entry, target.directory) == nil {
+			if copyLocalFile(entry) {
 				file.parts.DiscardPieces()
 				return nil
 			}
-			return download{s, s.transcriptWindow, s.WaitUntilIdle}.completeFile(ctx, file, func(path string) error { return archive.CheckFile(path, entry) })
+			return download{s, s.transcriptWindow, s.WaitUntilIdle, nil}.
+				completeFile(ctx, file, func(path string) error { return archive.CheckFile(path, entry) })
 		})
 	}
 	if err := downloads.Wait(); err != nil {

@@ -2,6 +2,7 @@ package replication
 
 import (
 	"context"
+	"io"
 	"math/rand/v2"
 	"os"
 	"time"
@@ -22,6 +23,7 @@ type download struct {
 	window *link.Window
 	// waitForTurn is called before each request.
 	waitForTurn func()
+	remains     io.ReaderAt // A damaged local copy, or nil.
 }
 
 // completeFile downloads the missing parts of file, and passes its path to accept. If that
@@ -61,7 +63,14 @@ func (d download) downloadParts(ctx context.Context, file *stagedFile) error {
 	defer handle.Close()
 	target, startedAt := bulk.WrapFile(handle, file.Size), time.Now()
 	target.DisableEarlyHashing()
+	copied, err := d.copyIntactChunks(ctx, file.ManifestEntry, d.remains, target)
+	if err != nil {
+		return err
+	}
 	acquireSlot := func(ctx context.Context, next resumable.Piece) (resumable.Slot, error) {
+		if next.Size > 0 && copied.Contains(extent.Extent{Start: next.Offset, End: next.Offset + next.Size}) {
+			return resumable.Slot{StorePiece: func(context.Context, resumable.Piece) error { return nil }}, nil
+		}
 		d.waitForTurn()
 		release, err := d.window.Acquire(ctx, next.Size)
 		if err != nil {

@@ -33,7 +33,7 @@ var (
 
 // source is one attempt to download files of a round from one peer.
 type source struct {
-	*Service
+	*fetcher
 	peer           int
 	round          uint64
 	requestTimeout time.Duration
@@ -49,11 +49,16 @@ func (s *Service) tryPeers(round uint64, minRate float64, fetch func(source) err
 	var sources, others []source
 	inventories := s.getSurvey().inventories
 	for _, peer := range s.config.ListPeers() {
-		if next := (source{s, peer, round, shortRequestTimeout, minRate}); inventories[peer].hasRound(round) {
+		if next := (source{s.fetcher, peer, round, shortRequestTimeout, minRate}); inventories[peer].hasRound(round) {
 			sources = append(sources, next)
 		} else {
 			others = append(others, next)
 		}
+	}
+	// Each worker starts with another peer, because one peer's link would limit them all.
+	if count := min(len(s.listWorkers()), len(sources)); count > 1 && minRate == 0 {
+		first := round % uint64(count)
+		sources[0], sources[first] = sources[first], sources[0]
 	}
 	sources = append(sources, others...)
 	failure, isLost := archive.ErrNoSource, len(sources)+1 >= s.config.Network.Quorum()
@@ -68,9 +73,9 @@ func (s *Service) tryPeers(round uint64, minRate float64, fetch func(source) err
 			return err
 		}
 		if errors.Is(err, errSlowPeer) && sources[i].minRate > 0 {
-			sources = append(sources, source{s, sources[i].peer, round, shortRequestTimeout, 0})
+			sources = append(sources, source{s.fetcher, sources[i].peer, round, shortRequestTimeout, 0})
 		} else if errors.Is(err, errSlowPeer) && sources[i].requestTimeout == shortRequestTimeout {
-			sources = append(sources, source{s, sources[i].peer, round, longRequestTimeout, 0})
+			sources = append(sources, source{s.fetcher, sources[i].peer, round, longRequestTimeout, 0})
 		} else if errors.Is(err, bulk.ErrSourceFailed) || errors.Is(err, bulk.ErrRefused) {
 			failedSources = append(failedSources, sources[i])
 		}
@@ -84,8 +89,8 @@ func (s *Service) tryPeers(round uint64, minRate float64, fetch func(source) err
 }
 
 // readPath returns the first maxSize bytes of peer's answer to a request for path.
-func (s *Service) readPath(ctx context.Context, peer int, path string, maxSize int64) ([]byte, error) {
-	response, err := bulk.OpenPath(ctx, s.config.Client, peer, bulk.CatchUpConnections.First, path)
+func (f *fetcher) readPath(ctx context.Context, peer int, path string, maxSize int64) ([]byte, error) {
+	response, err := bulk.OpenPath(ctx, f.config.Client, peer, bulk.CatchUpConnections.First, path)
 	if err != nil {
 		return nil, err
 	}
@@ -116,13 +121,15 @@ func (s source) readFile(name string, maxSize int64) (content []byte, err error)
 }
 
 // FetchFile implements archive.Repairer.
-func (s *Service) FetchFile(round uint64, entry protocol.ManifestEntry, install func(path string) error) error {
+func (s *Service) FetchFile(
+	round uint64, entry protocol.ManifestEntry, remains io.ReaderAt, install func(path string) error,
+) error {
 	err := s.fetchIntoStaging(stagingKey{round, entry.Name}, func(peer source, target *staging) error {
 		window := s.listWindow
 		if peer.minRate > 0 { // An earlier peer may have shrunk the shared window.
 			window = link.NewWindow(link.UrgentWindowSize, s.config.GetQueueDelay)
 		}
-		return download{peer, window, func() {}}.completeFile(s.ctx, target.openFile(entry), install)
+		return download{peer, window, func() {}, remains}.completeFile(s.ctx, target.openFile(entry), install)
 	})
 	if err != nil {
 		return fmt.Errorf("fetch %s: %w", entry.Name, err)

@@ -1,12 +1,13 @@
 // Package replication keeps the operators' archives complete. It serves the local archive to
 // peers, counts the copies of each transcript, and fetches whatever is missing or damaged here.
-// Package archive checks everything that it receives.
+// It verifies the transcripts that it fetches, and package archive checks everything else.
 package replication
 
 import (
 	"context"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -14,6 +15,7 @@ import (
 	"petrel.example/petrel/internal/peer/bulk"
 	"petrel.example/petrel/internal/peer/link"
 	"petrel.example/petrel/internal/platform/descriptors"
+	"petrel.example/petrel/internal/pool"
 	"petrel.example/petrel/internal/service/archive"
 	"petrel.example/petrel/protocol"
 )
@@ -41,26 +43,43 @@ type Config struct {
 	Logger               *slog.Logger
 }
 
+// fetcher downloads and verifies transcripts on one machine. On a worker, config has no Archive.
+type fetcher struct {
+	config           Config
+	ctx              context.Context
+	transcriptWindow *link.Window
+	backfill         backfillLimits
+	createDirectory  func() (string, error) // For a staging.
+
+	stagingMutex sync.Mutex
+	interrupted  map[stagingKey]*staging
+}
+
+func newFetcher(ctx context.Context, config Config, windowSize int64, createDirectory func() (string, error)) *fetcher {
+	return &fetcher{
+		config: config, ctx: ctx, transcriptWindow: link.NewWindow(windowSize, config.GetQueueDelay),
+		createDirectory: createDirectory, interrupted: map[stagingKey]*staging{},
+	}
+}
+
 // Service is the archive.Repairer of one operator. Its methods are safe for concurrent use.
 type Service struct {
-	config   Config
-	ctx      context.Context
+	*fetcher
 	cancel   context.CancelFunc
 	workers  sync.WaitGroup
+	layout   atomic.Pointer[pool.Layout] // Nil before the first.
 	uploader bulk.Uploader
 	// uploadSlots bounds, by peer, the files that are open for its requests.
 	uploadSlots []*semaphore.Weighted
 
 	// Lists have their own queue and window, so that they never wait for a transcript.
-	listQueue, transcriptQueue   *repairQueue
-	listWindow, transcriptWindow *link.Window
-	backfill                     backfillLimits
+	listQueue, transcriptQueue *repairQueue
+	listWindow                 *link.Window
 
 	mutex           sync.Mutex
 	survey          survey
 	replicas        *replicaCounts // Of survey and countedContents. Nil after a new survey.
 	countedContents *archive.Contents
-	interrupted     map[stagingKey]*staging
 }
 
 // Start becomes the repairer of config.Archive, and starts the background work of both.
@@ -68,18 +87,17 @@ func Start(config Config) *Service {
 	if config.GetConfiguration == nil {
 		config.GetConfiguration = func() *protocol.Configuration { return protocol.NewConfiguration(config.Network) }
 	}
+	ctx, cancel := context.WithCancel(context.Background())
 	s := &Service{
-		config:           config,
-		listQueue:        newRepairQueue(),
-		transcriptQueue:  newRepairQueue(),
-		listWindow:       link.NewWindow(link.UrgentWindowSize, config.GetQueueDelay),
-		transcriptWindow: link.NewWindow(link.BackgroundWindowSize, config.GetQueueDelay),
-		interrupted:      map[stagingKey]*staging{},
+		fetcher:         newFetcher(ctx, config, link.BackgroundWindowSize, config.Archive.CreateIncomingDirectory),
+		cancel:          cancel,
+		listQueue:       newRepairQueue(),
+		transcriptQueue: newRepairQueue(),
+		listWindow:      link.NewWindow(link.UrgentWindowSize, config.GetQueueDelay),
 	}
 	for range config.Network.OperatorCount() + 1 {
 		s.uploadSlots = append(s.uploadSlots, semaphore.NewWeighted(int64(max(descriptors.GetShares().PeerDownloads/config.Network.OperatorCount(), 1))))
 	}
-	s.ctx, s.cancel = context.WithCancel(context.Background())
 	config.Archive.StartScans(s)
 	s.workers.Go(func() { s.runRepairs(s.listQueue, s.repairLists) })
 	s.workers.Go(func() { s.runRepairs(s.transcriptQueue, s.repairTranscript) })

@@ -45,7 +45,7 @@ func (p *stallingPeer) ServeHTTP(response http.ResponseWriter, request *http.Req
 
 func fetchContent(f *archivetest.Fixture, content []byte) error {
 	entry := roundrecord.NewManifestEntry("large", content)
-	return f.FetchFile(1, entry, func(path string) error { return archive.CheckFile(path, entry) })
+	return f.FetchFile(1, entry, nil, func(path string) error { return archive.CheckFile(path, entry) })
 }
 
 func TestDownloadResumesInTheNextAttempt(t *testing.T) {

@@ -62,6 +62,8 @@ func (s *Service) serveFile(response http.ResponseWriter, request *http.Request)
 	defer file.Close()
 	if isWholeFile {
 		io.Copy(response, file) // A short body fails the peer's check.
+	} else if request.URL.RawQuery == chunkHashesQuery {
+		response.Write(file.Source.ChunkHashes)
 	} else {
 		s.uploader.ServeContent(response, request, file, file.Size())
 	}

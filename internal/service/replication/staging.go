@@ -58,45 +58,54 @@ func (s *staging) removeUnlistedFiles(manifest protocol.Manifest) (err error) {
 
 // fetchIntoStaging is tryPeers with a directory that holds what earlier attempts for key have downloaded.
 func (s *Service) fetchIntoStaging(key stagingKey, fetch func(source, *staging) error) error {
-	target, minRate := s.takeInterrupted(key), 0.0
-	if target == nil {
-		if key.name != "" && key.round > s.config.Archive.GetLatestRound() { // A publication waits for the file.
+	return s.useStaging(key, func(target *staging, isResumed bool) error {
+		minRate := 0.0
+		if !isResumed && key.name != "" && key.round > s.config.Archive.GetLatestRound() { // A publication waits for it.
 			minRate = minFileRate
 		}
-		directory, err := s.config.Archive.CreateIncomingDirectory()
+		return s.tryPeers(key.round, minRate, func(peer source) error { return fetch(peer, target) })
+	})
+}
+
+// useStaging calls fetch with the staging of key, and keeps that if another attempt can resume it.
+func (f *fetcher) useStaging(key stagingKey, fetch func(target *staging, isResumed bool) error) error {
+	target := f.takeInterrupted(key)
+	isResumed := target != nil
+	if !isResumed {
+		directory, err := f.createDirectory()
 		if err != nil {
 			return err
 		}
 		target = &staging{directory, map[string]*stagedFile{}}
 	}
-	err := s.tryPeers(key.round, minRate, func(peer source) error { return fetch(peer, target) })
+	err := fetch(target, isResumed)
 	canResume := err != nil && len(target.files) > 0 && !errors.Is(err, errNoHolder) && !errors.Is(err, fs.ErrNotExist) && !durable.IsDiskFull(err)
-	s.mutex.Lock()
-	if canResume = canResume && len(s.interrupted) < maxInterruptedCount; canResume {
-		s.interrupted[key] = target
+	f.stagingMutex.Lock()
+	if canResume = canResume && len(f.interrupted) < maxInterruptedCount; canResume {
+		f.interrupted[key] = target
 	}
-	s.mutex.Unlock()
+	f.stagingMutex.Unlock()
 	if !canResume {
 		os.RemoveAll(target.directory) // The next start removes what is left.
 	}
 	return err
 }
 
-func (s *Service) takeInterrupted(key stagingKey) *staging {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	target := s.interrupted[key]
-	delete(s.interrupted, key)
+func (f *fetcher) takeInterrupted(key stagingKey) *staging {
+	f.stagingMutex.Lock()
+	defer f.stagingMutex.Unlock()
+	target := f.interrupted[key]
+	delete(f.interrupted, key)
 	return target
 }
 
 // removeInterrupted deletes the unfinished downloads of a round that no longer needs them.
-func (s *Service) removeInterrupted(round uint64) {
-	s.mutex.Lock()
-	keys := slices.DeleteFunc(slices.Collect(maps.Keys(s.interrupted)), func(key stagingKey) bool { return key.round != round })
-	s.mutex.Unlock()
+func (f *fetcher) removeInterrupted(round uint64) {
+	f.stagingMutex.Lock()
+	keys := slices.DeleteFunc(slices.Collect(maps.Keys(f.interrupted)), func(key stagingKey) bool { return key.round != round })
+	f.stagingMutex.Unlock()
 	for _, key := range keys {
-		if target := s.takeInterrupted(key); target != nil {
+		if target := f.takeInterrupted(key); target != nil {
 			os.RemoveAll(target.directory)
 		}
 	}

@@ -34,7 +34,7 @@ type uploader struct {
 	bucket   *archive.Bucket // It keeps its connections between requests.
 }
 
-// RegisterUploader makes the worker that has the view layout answer Storage.Upload. pacer may be nil.
+// RegisterUploader makes the worker that has the view layout answer Storage.Upload.
 func RegisterUploader(layout *pool.Layout, pacer objectstore.Pacer) {
 	uploadMethod.Handle(layout.Mux, (&uploader{reader: NewReader(layout), pacer: pacer}).uploadFile)
 }

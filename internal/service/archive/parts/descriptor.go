@@ -4,6 +4,7 @@
 //
 //	rounds/N/.parts/NAME   on the coordinator: the descriptor, which lists the parts of the file NAME
 //	parts/N/NAME.DIGEST    on a worker: one part
+//	parts/.incoming/       on a worker: downloads that are not verified yet
 //
 // No descriptor names a worker. The coordinator asks all of them and its own data directory,
 // so a part may be moved to any of those. Each part is on two of them. A single process creates neither entry.

@@ -7,6 +7,7 @@ import (
 
 	"petrel.example/petrel/internal/platform/extent"
 	"petrel.example/petrel/internal/pool"
+	"petrel.example/petrel/internal/service/archive"
 )
 
 // joinedFile reads a whole file from its parts. It implements archive.StoredFile.
@@ -40,6 +41,20 @@ func (s *Storage) openParts(round uint64, d descriptor, l listing) (joinedFile, 
 	return file, nil
 }
 
+// OpenRemains implements archive.Storage. A lost part has no holder.
+func (s *Storage) OpenRemains(round uint64, name string) (archive.StoredFile, error) {
+	d, err := readDescriptor(s.getRoundDirectory(round), name)
+	if err != nil {
+		return nil, err
+	}
+	file, l := joinedFile{size: d.Size}, s.listParts(round)
+	for _, p := range d.Parts {
+		holder, _ := s.findHolder(l, p)
+		file.parts = append(file.parts, locatePart(round, p, holder))
+	}
+	return file, nil
+}
+
 func (f joinedFile) Close() error { return nil }
 
 func (f joinedFile) ReadAt(buffer []byte, offset int64) (count int, err error) {
@@ -48,6 +63,8 @@ func (f joinedFile) ReadAt(buffer []byte, offset int64) (count int, err error) {
 		pieces := p.extents.Intersect(requested)
 		if len(pieces) == 0 {
 			continue
+		} else if p.holder == nil {
+			return 0, archive.ErrLost
 		}
 		// Consecutive extents are adjacent in the part.
 		request := readRequest{p.key, p.packing.GetPosition(offset), pieces.GetSize()}
