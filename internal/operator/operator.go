@@ -24,6 +24,7 @@ import (
 	"petrel.example/petrel/internal/machine/cascade"
 	"petrel.example/petrel/internal/machine/cascade/job"
 	"petrel.example/petrel/internal/machine/replica"
+	"petrel.example/petrel/internal/operator/api"
 	"petrel.example/petrel/internal/operator/health"
 	"petrel.example/petrel/internal/operator/operatordir"
 	"petrel.example/petrel/internal/peer/bulk"
@@ -69,7 +70,8 @@ type Sender interface {
 // Operator holds the keys and settings of the process. Everything that depends on
 // the store is in its node.
 type Operator struct {
-	submissionFilter atomic.Value // The API's backend, as an admission.Filter.
+	apiServer        atomic.Pointer[api.Server] // Nil until the API has started.
+	submissionFilter atomic.Value               // The API's backend, as an admission.Filter.
 	options          Options
 	logger           *slog.Logger
 	network          *protocol.Network

@@ -10,6 +10,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"petrel.example/petrel/internal/machine/replica"
+	"petrel.example/petrel/internal/operator/api"
 	"petrel.example/petrel/internal/operator/operatordir"
 	"petrel.example/petrel/internal/peer/transport"
 	"petrel.example/petrel/internal/pool"
@@ -69,6 +70,7 @@ func (n *node) attachCoordinator(layout *pool.Layout) (detach func(), err error)
 	n.storage.SetLayout(layout)
 	n.replication.SetLayout(layout)
 	parts.Catalog{Archive: n.archive, GetTranscriptArchive: n.getTranscriptArchive, IsMixing: n.isMixing}.Register(layout)
+	api.ServeWorkerLookups(layout, n.operator.apiServer.Load)
 	n.fileServer.SetAnnouncement(layout.Announcement)
 	n.reporter.workers.setLayout(layout)
 	n.layouts.isAttached.Store(true)

@@ -49,6 +49,7 @@ func (o *Operator) startServers(fail func(error)) (stopServers func(), err error
 	}
 	apiServer := api.New(config)
 	successor.server = apiServer
+	o.apiServer.Store(apiServer)
 	o.submissionFilter.Store(config.Backend)
 	adminServer := &http.Server{Handler: o.newAdminHandler(), ReadHeaderTimeout: 10 * time.Second}
 	var servers sync.WaitGroup
