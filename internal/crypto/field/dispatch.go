@@ -119,8 +119,7 @@ func (z *Element) CopyLane(lane int, source *Element, sourceLane int) {
 type Permutation [LaneCount]uint64
 
 // Permute sets each lane of z[i] to lane sources[lane] of the concatenation of a[i]
-// and b[i]. The choice between a and b is public, and the lane within it is
-// secret. The slices have equal lengths, and z must not overlap the others.
+// and b[i]. sources may be secret. The slices have equal lengths, and z must not overlap the others.
 func Permute(z, a, b []Element, sources *Permutation) {
 	switch {
 	case hasVectorKernels && activeKernel == kernelAVX512:

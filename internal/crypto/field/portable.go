@@ -83,20 +83,22 @@ func copyLanePortable(z *Element, lane int, source *Element, sourceLane int) {
 	asLanes(z)[lane] = asLanes(source)[sourceLane]
 }
 
-// permutePortable reads every lane of the source, and masks all but one.
+// permutePortable reads every lane of both sources, and masks all but one.
 func permutePortable(z, a, b []Element, sources *Permutation) {
 	type laneWords = [LaneCount][limbCount]int64
 	for lane, source := range sources {
-		var m [LaneCount]int64
-		for i := range m {
-			m[i] = -int64(subtle.ConstantTimeEq(int32(i), int32(source%LaneCount)))
+		var masks [2][LaneCount]int64
+		for i := range 2 * LaneCount {
+			masks[i/LaneCount][i%LaneCount] = -int64(subtle.ConstantTimeEq(int32(i), int32(source)))
 		}
-		record := [2][]Element{a, b}[source/LaneCount]
 		for element := range z {
-			c, words := (*laneWords)(unsafe.Pointer(&record[element])), &(*laneWords)(unsafe.Pointer(&z[element]))[lane]
+			x, y := (*laneWords)(unsafe.Pointer(&a[element])), (*laneWords)(unsafe.Pointer(&b[element]))
+			words, m, n := &(*laneWords)(unsafe.Pointer(&z[element]))[lane], &masks[0], &masks[1]
 			for i := range words {
-				words[i] = m[0]&c[0][i] | m[1]&c[1][i] | m[2]&c[2][i] | m[3]&c[3][i] |
-					m[4]&c[4][i] | m[5]&c[5][i] | m[6]&c[6][i] | m[7]&c[7][i]
+				words[i] = m[0]&x[0][i] | m[1]&x[1][i] | m[2]&x[2][i] | m[3]&x[3][i] |
+					m[4]&x[4][i] | m[5]&x[5][i] | m[6]&x[6][i] | m[7]&x[7][i] |
+					n[0]&y[0][i] | n[1]&y[1][i] | n[2]&y[2][i] | n[3]&y[3][i] |
+					n[4]&y[4][i] | n[5]&y[5][i] | n[6]&y[6][i] | n[7]&y[7][i]
 			}
 		}
 	}

@@ -95,9 +95,15 @@ func (w *workspace) addAffine(r, p *pack, q *affineAddend, isNegative field.Mask
 // addSigned sets r = p - q in the lanes of isNegative, and r = p + q in the
 // others, with eight multiplications.
 func (w *workspace) addSigned(r, p *pack, q *addend, isNegative field.Mask) {
+	w.startSignedAddition(p, q, isNegative)
+	w.storeExtended(r)
+}
+
+// startSignedAddition is startAddition for the operands of addSigned.
+func (w *workspace) startSignedAddition(p *pack, q *addend, isNegative field.Mask) {
 	w.d.Multiply(&p.z, &q.twiceZ)
 	w.signed.negateIf(&q.affineAddend, isNegative)
-	w.finishAddition(r, p, &w.signed)
+	w.startAddition(p, &w.signed.sum, &w.signed.difference, &w.signed.product, &w.g, &w.f)
 }
 
 // addUnsigned sets r = p + q with eight multiplications.

@@ -40,9 +40,10 @@ func (s *ConstantTimeSum) AddRows(m *Matrix, scalars []Scalar, isSubtracted bool
 	if isSubtracted {
 		signs = field.AllLanes
 	}
-	var selections [laneCount][strausPackCount]combSelection
+	var selections [laneCount][strausPackCount]entrySelection
 	defer clear(selections[:])
-	table := &resizeBuffer(&w.combs, 1)[0]
+	table := &resizeBuffer(&w.combs, 1)[0][0]
+	w.records.Resize(laneCount*laneCount, packElementCount)
 	for firstRow := 0; firstRow < m.rowCount; firstRow += laneCount {
 		rowCount, isEven := min(laneCount, m.rowCount-firstRow), field.Mask(0)
 		for row := range rowCount {
@@ -66,15 +67,15 @@ func (s *ConstantTimeSum) AddRows(m *Matrix, scalars []Scalar, isSubtracted bool
 }
 
 // selectOddDigits sets selections to the digits of scalar, rounded up to an odd number. It returns 1 if scalar is even.
-func selectOddDigits(selections *[strausPackCount]combSelection, scalar *Scalar) (isEven field.Mask) {
+func selectOddDigits(selections *[strausPackCount]entrySelection, scalar *Scalar) (isEven field.Mask) {
 	encoding := scalar.Bytes()
 	defer clear(encoding)
 	encoding[ShortScalarBits/8] = 1 // (k + 2^128 - 1)/2 is now the bits from 1 on.
-	*selections = [strausPackCount]combSelection{}
+	*selections = [strausPackCount]entrySelection{}
 	for window := range strausPackCount * laneCount {
 		bit := window*strausWidth + 1
 		nibble := (uint64(encoding[bit/8]) | uint64(encoding[bit/8+1])<<8) >> (bit % 8) % (1 << strausWidth)
-		selections[window/laneCount].setLane(window%laneCount, 0, nibble)
+		selections[window/laneCount].setLane(window%laneCount, nibble, strausWidth)
 	}
 	return field.Mask(^encoding[0] & 1)
 }
