@@ -28,6 +28,8 @@ func (a *Archive) publishRounds(headers []protocol.SignedHeader) error {
 			records[i] = newRecord(header.Header)
 		} else if err != nil {
 			return err
+		} else if records[i].Round.IsKeyLost != header.IsKeyLost && header.Round > a.GetLatestRound() {
+			records[i] = newRecord(header.Header) // This operator has staged the other outcome of the same decision.
 		} else if err := checkSameHeader(records[i], header.Header); err != nil {
 			return err
 		}
