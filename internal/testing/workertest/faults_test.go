@@ -131,6 +131,19 @@ func (v *victim) deleteData() {
 	}
 }
 
+func (v *victim) loseUnsyncedWrites() {
+	err := filepath.WalkDir(v.getDataPath(), func(path string, entry fs.DirEntry, err error) error {
+		if err != nil || !entry.Type().IsRegular() {
+			return err
+		}
+		return zeroUnsyncedPages(path)
+	})
+	if errors.Is(err, errors.ErrUnsupported) {
+		v.T.Skipf("cannot find unsynced pages: %v", err)
+	}
+	v.RequireSuccess(err)
+}
+
 // fault damages a victim, and returns the function that ends the fault.
 type fault func(*victim) (repair func())
 
@@ -158,16 +171,7 @@ func cutLink(v *victim) func() {
 
 func cutPower(v *victim) func() {
 	v.FindProcess(v.id).Kill()
-	err := filepath.WalkDir(v.getDataPath(), func(path string, entry fs.DirEntry, err error) error {
-		if err != nil || !entry.Type().IsRegular() {
-			return err
-		}
-		return zeroUnsyncedPages(path)
-	})
-	if errors.Is(err, errors.ErrUnsupported) {
-		v.T.Skipf("cannot find unsynced pages: %v", err)
-	}
-	v.RequireSuccess(err)
+	v.loseUnsyncedWrites()
 	v.startProcess()
 	return func() {}
 }

@@ -115,6 +115,21 @@ func TestReceiptsSurviveTheLossOfADiskAtEveryOperator(t *testing.T) {
 	c.requirePublication(1)
 }
 
+// No copy of a body is left that a worker has not synced.
+func TestReceiptsSurviveAPowerLossOfEveryWorker(t *testing.T) {
+	c := startIntakeCluster(t, 2)
+	c.submitRequests(30, 5)
+	for _, worker := range c.ListWorkers() {
+		c.RequireSuccess(c.FindProcess(worker).Pause())
+	}
+	for _, worker := range c.ListWorkers() {
+		c.FindProcess(worker).Kill()
+		(&victim{Cluster: c.Cluster, id: worker}).loseUnsyncedWrites()
+	}
+	c.StartWorkers(c.ListWorkers()...)
+	c.requirePublication(1)
+}
+
 func TestOperatorSignsOnlyWhileItHasItsBodies(t *testing.T) {
 	c := startIntakeCluster(t, 2, 0, 0)
 	c.submitRequests(12, 5)

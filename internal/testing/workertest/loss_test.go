@@ -82,8 +82,22 @@ var (
 		"shuffle_started", "input_set_built", "shuffled", "proved", "gate_opened", intakePhase, "slice_combined",
 		"closed", "header_signed",
 	}
-	usesAllPhases = flag.Bool("all-phases", false, "makes TestLostWorkerCostsOneShuffleAndNoReceipt try each fault in each phase")
+	usesAllPhases = flag.Bool("all-phases", false, "makes the tests of a lost worker try each fault in each phase")
 )
+
+func selectPhases(index int) []string {
+	if *usesAllPhases {
+		return phases
+	}
+	return phases[index:][:1]
+}
+
+// startBusyLoad gives each phase of a round enough rows for a test to hit it.
+func startBusyLoad(c *clustertest.Cluster) *clustertest.Load {
+	workload := clustertest.NewWorkload()
+	workload.BurstRate, workload.BatchSize = 400, 10
+	return c.StartLoad(workload)
+}
 
 // waitForPhase returns the round in which operator 1 has just reached phase.
 func waitForPhase(c *clustertest.Cluster, phase string) (round uint64) {
@@ -129,16 +143,10 @@ func TestLostWorkerCostsOneShuffleAndNoReceipt(t *testing.T) {
 				v.useSmallDisk(448)
 			}
 			startProcesses(c)
-			workload := clustertest.NewWorkload()
-			workload.BurstRate, workload.BatchSize = 400, 10
-			load := c.StartLoad(workload)
+			load := startBusyLoad(c)
 			waitForPhase(c, "slice_combined")
 			v.takeSnapshot()
-			testedPhases := phases[index:][:1]
-			if *usesAllPhases {
-				testedPhases = phases
-			}
-			for _, phase := range testedPhases {
+			for _, phase := range selectPhases(index) {
 				t.Logf("phase %s", phase)
 				layoutCount := len(listLayoutTimes(c))
 				round := waitForPhase(c, phase)
@@ -161,6 +169,25 @@ func TestLostWorkerCostsOneShuffleAndNoReceipt(t *testing.T) {
 			load.Finish()
 		})
 	}
+}
+
+// With operator 3 down, no round is published without operator 1, which must repeat its work in the new layout.
+func TestOperatorThatTheQuorumNeedsFinishesTheRoundWithoutItsWorker(t *testing.T) {
+	c := newCluster(t, 2)
+	v := newVictim(c, localcluster.ProcessID{Operator: 1, Worker: 1})
+	startProcesses(c)
+	c.KillOperators(3)
+	load := startBusyLoad(c)
+	waitForPhase(c, "slice_combined")
+	for _, phase := range selectPhases(slices.Index(phases, "proved")) {
+		round := waitForPhase(c, phase)
+		repair := killProcess(v)
+		c.VerifyTranscript(2, round)
+		t.Logf("phase %s: published after %v", phase, c.WaitForRound(2, round).PublishedAt.Sub(c.Network.Cutoff(round)))
+		repair()
+		c.WaitUntil(func() error { return checkWholePool(c, 1) })
+	}
+	load.Finish()
 }
 
 func TestOperatorIsUnreadyWithoutWorkers(t *testing.T) {
