@@ -8,6 +8,7 @@ import (
 	"io"
 	"net/http"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -15,8 +16,12 @@ import (
 	"petrel.example/petrel/internal/pool"
 )
 
-// maxLayoutChanges limits how often a download follows its source to another layout.
-const maxLayoutChanges = 3
+const (
+	// maxLayoutChanges limits how often a download follows its source to another layout.
+	maxLayoutChanges = 3
+	// layoutCheckInterval is how long a download from a pool may get no byte before it asks for the announcement.
+	layoutCheckInterval = time.Second
+)
 
 // EndpointClient reaches the coordinators and workers of peers. *transport.Transport implements it.
 type EndpointClient interface {
@@ -88,7 +93,12 @@ func (d *Downloader) downloadFromLayout(
 	ctx context.Context, file *File, request Request, layout pool.Announcement,
 ) error {
 	requested, ranges := file.Extents.Intersect(extent.NewSet(0, cmp.Or(request.End, file.Size))), request.Locate(layout)
-	downloads, ctx := errgroup.WithContext(ctx)
+	watched, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	if !layout.IsSingleProcess() {
+		go func() { cancel(d.waitForOtherLayout(watched, file, request.Peer, layout)) }()
+	}
+	downloads, ctx := errgroup.WithContext(watched)
 	for _, s := range listShares(file.Extents, layout, ranges) {
 		source := Source{
 			Client:         endpointClient{d.client, s.address},
@@ -100,12 +110,33 @@ func (d *Downloader) downloadFromLayout(
 		}
 		downloads.Go(func() error { return file.Download(ctx, source, s.extents.Intersect(requested)) })
 	}
-	if err := downloads.Wait(); err != nil {
+	if err := downloads.Wait(); err != nil && context.Cause(watched) == errStaleLayout {
+		return blameSource(request.Peer, errStaleLayout)
+	} else if err != nil {
 		return err
 	} else if missing := file.listMissingExtents(requested); len(missing) > 0 {
 		return fmt.Errorf("bulk: no range of %s has the offsets %v", request.Name.FormatPath(), missing[0])
 	}
 	return nil
+}
+
+// waitForOtherLayout returns errStaleLayout if file stops growing and peer no longer announces layout. A
+// worker that is frozen, or whose machine is off, refuses no request.
+func (d *Downloader) waitForOtherLayout(ctx context.Context, file *File, peer int, layout pool.Announcement) error {
+	for {
+		heldSize := file.GetHeldSize()
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-time.After(layoutCheckInterval):
+		}
+		if file.GetHeldSize() > heldSize {
+			continue
+		}
+		if current, err := FetchAnnouncement(ctx, d.client, peer); err == nil && !isSameAnnouncement(current, layout) {
+			return errStaleLayout
+		}
+	}
 }
 
 // share is the bytes that one endpoint of a peer has in common with this worker.

@@ -251,6 +251,15 @@ func TestDownloadFollowsItsSourceToANewLayout(t *testing.T) {
 			}
 			o.formLayout()
 		},
+		"the former workers are frozen": func(o *testOperator) {
+			for _, w := range o.workers {
+				w.interceptRequests(func(_ http.ResponseWriter, request *http.Request) bool {
+					<-request.Context().Done()
+					return true
+				})
+			}
+			o.formLayout(1)
+		},
 		"the workers have exchanged ranges": func(o *testOperator) {
 			endpoints := slices.Clone(o.coordinator.server.announcement.Load().Endpoints)
 			slices.Reverse(endpoints)
