@@ -34,6 +34,7 @@ Each file in [bugs/](bugs) records one bug: its finder, symptom, cause, fix, cos
 | Entry | Subject |
 |---|---|
 | [pool-intake](pool-intake.md) | Submissions, batches and the input list on a pool's workers |
+| [worker-loss](worker-loss.md) | Seven faults of a worker in every phase, their cost in a large round, and random faults |
 | [pool-full-size](pool-full-size.md) | 6,000,000 rows on 36 machines, and where the time goes |
 | [pool-mixer](pool-mixer.md) | Running a round on several machines |
 | [wait-budgets](wait-budgets.md) | Bounding the time that a round waits for each peer |

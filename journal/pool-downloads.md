@@ -47,9 +47,10 @@ These are four alternating requests each for `submissions.bin` of 25,000 rows, o
 
 ## Limits
 
-- **A later round misses the goal of 100 bytes a row.** The 81.4 are `inputs.bin` and `batches.bin`. After a round of equal size, `previous-inputs.bin` adds 40, by calculation.
-  Copying the three to the workers would cost those 120 bytes in every round, with or without an auditor. Computing IDs from `submissions.bin` would read 13 times their size.
-  A cache at the load balancer avoids the repeats.
+- **A round that is downloaded still misses the goal of 100 bytes a row.** The 81.4 are `inputs.bin` and `batches.bin`, and each download repeated them, with 40 more for `previous-inputs.bin`.
+  Workers now keep the chunks of these files in memory, each on one worker and under the file's hash, so the previous inputs are usually there already. They cross the LAN compressed.
+  The first download of 20,487 rows then moved 85 bytes a row, of which about 15 were the checks of the parts' second copies, and the next download 5. With the round's own 74, that is about 145 in all.
+  Copying the files to the workers would cost as much in every round, with or without an auditor. Computing IDs from `submissions.bin` would read 13 times their size.
 - Each worker has the download limits of a whole operator, and a client has a share at each.
 - For 1 s after a file is pruned or replaced, a worker can start a response that it then cuts short.
 - The end of a layout cuts running downloads short, as it does on the coordinator. Clients request the missing ranges again.

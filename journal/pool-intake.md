@@ -43,7 +43,7 @@ The cache is keyed by body hash, and opening a list asks each worker what it lac
 The first would have carried 100,000 a second by calculation, and was the first plan, for its simplicity. It caps a pool at one machine's link and disk, however many workers it has. It remains as the fallback of every
 failure: what reaches the coordinator is stored there, as in a single process.
 
-The 87 bytes are sent plus received, from `TestCoordinatorMovesUnder100BytesARow`: 24,000 rows on three operators with two workers, from the first submission to publication. A peer's row costs its ID of 40 bytes and its
+The 87 bytes, [since lowered](#the-coordinators-bytes-across-a-cutoff), are sent plus received, from `TestCoordinatorMovesUnder100BytesARow`: 24,000 rows on three operators with two workers, from the first submission to publication. A peer's row costs its ID of 40 bytes and its
 location of 8. An own row's ID crosses twice, and own rows are a third there. The rest does not grow with the rows. The digests that let a copy skip verification would have cost 32 more, so a copy of a worker's submission is verified again.
 
 Making the predicted owner the second holder would save 550 LAN bytes a row among the workers. A batch would then survive the loss of its first holder only while all other workers do, so it was not built.
@@ -62,8 +62,12 @@ An operator abstains in every gap between two layouts too, because it cannot kno
 A worker handles only the usual case, a new submission, in four calls for each batch. It forwards a copy whole, and the coordinator's `Submit` answers it. The rules for copies, which include asking for acks again and moving a submission
 into another lane, therefore exist once. One call for each request was rejected, because receipts would cross the coordinator's link at 800 bytes each.
 
-The coordinator and its workers share the queues, passes and verification, in `verifier`. What follows differs: a single process keeps one sync for header and body, where a worker needs its holders' sync and then the coordinator's.
-Running the in-process worker through those calls would have added a sync to every receipt of the default operator.
+At first the coordinator and its workers shared only the queues and the verification. Each had its own pass from submissions to batches, because a single process keeps one sync for header
+and body. The two drifted apart: only a worker refused a full label before verifying, and only the coordinator cut a batch to the room in transit.
+
+There is now one pass, in `batcher.go`, and one function that signs. A process says where a body is synced by returning its holders. With none, the body stays attached to the request for its
+header, and the machine stores both in one commit. So the records are as before, and old data directories need no migration. A batch that no longer fits its screening returns to the queue, which
+replaced forwarding it to the coordinator. A separate file for the in-process worker's bodies was rejected: it would add a sync to every receipt of the default operator.
 
 A worker stores a peer's batch before the machine applies the quotas. Asking first would cost a round trip and state at the coordinator. Instead each worker takes at most twice its share of a source's quota, and only from that source itself.
 
@@ -71,6 +75,28 @@ A worker stores a peer's batch before the machine applies the quotas. Asking fir
 
 Each batch is one HTTP/2 request to the next of the peer's workers. A sender reads the peer's announcement once a second while it has batches, and uses a layout only after an empty request to each endpoint has succeeded. Until then, and after
 any failure, frames go to the peer's coordinator. So a batch after an idle period waits for no handshake with a worker, and a firewall that blocks the workers costs only the offloading.
+
+## The coordinator's bytes across a cutoff
+
+With a load that crossed a cutoff, the coordinator moved 106 to 186 LAN bytes a row, against 76 within one round. We guessed that late submissions were evicted from the workers' caches.
+A temporary log line for each call showed that to be wrong. These are bytes for each of 24,000 rows, on three operators with two workers:
+
+| Cause | Before | Change |
+|---|---|---|
+| After 3 s without a batch, or a refused one, a sender had no route to the peer's workers for up to a second. The coordinator took those batches and distributed them, at 9 bytes a row for each. | 20 to 39 | Workers maintain their routes while idle, and a broken one is tried again after 50 ms. |
+| On one core, a batch waited so long for its verification that a peer fetched it. The reply crossed both coordinators. | 35 for sending | The holder sends the reply to the peer's workers. |
+| Each report of a worker, 20 a second during a round, repeated all peers' addresses and its field names. | 8 on four cores, and 22 to 26 on one | Only changes, and an array: about half |
+| The workers' traces in JSON | 2, and 8 to 11 on one core | Compressed: under half |
+| Each ID repeated its label. | 51.5 | Runs with one label: 43 |
+
+The test has its rounds of 20 s again. It now also waits with the second half of its load until 0.3 s before the cutoff, since a fast machine did not cross it.
+It then measured 73.0 and 74.5 bytes on two cores.
+
+A batch beyond its source's quota is stored only after its child, so replies that overtake each other could slow a fetch from a flooded label. The requester therefore says whether it allows any order.
+A worker now takes a batch from any peer, and charges the sender's quota and not the source's. The old rule refused relayed batches to protect the source's quota; the replaced test checks that protection directly.
+
+Rows that no cache has, as after the loss of a worker, went from their holder through the coordinator to their owner: 1,100 bytes a row by calculation, or 26 s of its link for 6,000,000 rows.
+The holder now gets one byte for each row's owner, and sends them itself.
 
 ## Time to a receipt
 
@@ -96,9 +122,8 @@ That build also has every other change since the release, and the noise exceeds 
 ## Not done
 
 - Nothing here has run on separate machines, so the link times above are calculated, and 100,000 submissions a second are not measured.
-- Replies to fetches, and batches that no worker has cached, pass through the coordinator.
+- In a label with a flood, replies to fetches and uncached batches pass through the coordinator.
 - A flood of copies at the workers loads the coordinator as it would a single process.
 - The link scheduler does not see the backlog of batches that go to workers. Only the lane's wait for acks then makes an entry refuse.
 - If a worker fails between a header's sync and its broadcast, peers fetch that batch, which stalls the lane for up to a second. The second holder does not send it.
 - Workers serve no TLS, and do not reduce their threads under thousands of requests as the coordinator does.
-- The coordinator misses the goal of 100 LAN bytes a row when the load crosses a cutoff. With 24,000 rows, three operators and two workers at the measured one, it moved 76.5 bytes a row for a load inside one round, 106 for a load that crossed a cutoff, and 185.9 once on busy cores. The excess is mostly bytes that the coordinator sends. The guess is that bodies pass through it around the cutoff; the path is not identified. The test measures only a load inside one round.

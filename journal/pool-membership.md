@@ -114,9 +114,14 @@ For the limit on time, three idle operators ran on three cores, with one process
 
 The pool was ahead in five of the six pairs, and by 30% in the median. Both use the same self-test, which other programs disturbed, so this does not show equality. It needs a run on idle machines.
 
+The self-test has since got more rows. `TestOneMachineAcceptsRoundsAsLargeAsAnEqualPool` runs both variants side by side, and requires the single process to reach 0.9 of the pool.
+Its first run gave 641,107 and 639,604 rows. Admission and withdrawal use only that measured time and the memory. The number of workers still divides the rows for each link, which only shortens waits.
+
+After a loss, the kept self-test was scaled by the number of workers. A pool of 32 and 2 cores that lost the larger worker would have claimed 17 cores for up to 30 minutes. It is now scaled by the cores.
+
 ## Not built
 
 - A removed worker's endpoint certificate stays valid, as does its knowledge of the key share. Only a new network or a new key ends either.
 - Two builds without a recorded commit count as one release.
-- Forming a layout does not test a worker's disk. One that cannot write its work files fails its operator's jobs.
+- Forming a layout tests only [the free space](worker-loss.md#a-full-disk-stopped-its-operator) of a worker's disk. One that can store batches but no work files fails its operator's jobs.
 - Weights follow cores, not measured speed.

@@ -39,4 +39,4 @@ Times are simulated. "Read" means that the test's source was read, and its old f
 | Stale runs of 100,000 seeds and of the whole race suite; rules with only a unit test; Windows | Not repeated for this release | Open |
 | The scenario `early restarts do not readmit blocked operators`, which fb4cd88 gave another seed and slower restarts | Run: the first form meets its limit since [operators store their link rate](restarts-in-turn-block-round.md). | Restored, as the scenario `restarted operators remember their link rate` |
 | The stolen-key procedure | Read: `opstest` runs a handover that replaces one identity key, and the replacement of an issuer, in separate tests. Run: an independent model tester did both together once, without a thief, alerts or a payout worker. | Open as a whole |
-| `TestCoordinatorMovesUnder100BytesARow` has a round of 60 s instead of 20 s | Changed after a failure at 185.9 bytes a row, and not reviewed. Its load now ends before the cutoff, so it no longer shows that [a load across a cutoff exceeds the limit](../pool-intake.md). The limit and the load are unchanged. | Open |
+| `TestCoordinatorMovesUnder100BytesARow` had a round of 60 s instead of 20 s | Changed after a failure at 185.9 bytes a row. Run: it has 20 s again, always loads across the cutoff, and [meets its limit](../pool-intake.md#the-coordinators-bytes-across-a-cutoff). | Restored |

@@ -55,13 +55,16 @@ Tests with a star are new.
 | Refetching under a hash or an open gate | `mixer.TestOpenGateDoesNotCoverRefetchedBytes`, `TestHashOfALostFileIsNotReported`* |
 | Resuming an encrypted share, or counters from 0 | `mixer.TestRepeatedEncryptedShareHasAnotherKeyStream` |
 | Hashing one download and computing on another | `mixer.TestShareIsComputedFromTheBytesThatWereHashed`* |
-| Reusing a pad, permutation or nonce | `mixer.TestShuffleAfterAFailedWorkerReusesNoPad`*, `shuffle.TestEveryProofOfSeveralRangesHasFreshRandomness` |
+| Reusing a pad, permutation or nonce | `mixer.TestShuffleAfterAFailedWorkerReusesNoPad`*, `TestProveConsumesAndWipesTheProver`, `TestSecretsAndOwnProofEndWithTheirLayout`, `shuffle.TestEveryProofOfSeveralRangesHasFreshRandomness` |
 | A message of another layout or job | `pool.TestMessageOfAnotherJobStepOrLayoutIsNotTaken`*, `TestRangeCannotRepeatAStep`*, `membership.TestConnectionOfAnotherLayoutOrKeyIsRefused` |
 | A missing or repeated partial result | `shuffle.TestMissingOrRepeatedPartialResultFailsWithoutBlame`, `mixer.TestMissingPartialResultBlamesNobody` |
 | Serving early, or exact sizes | `shuffle.TestUnfinishedRangeSendsNothingAndNoRangeServes`, `TestTwoJobsShareTheirMessageSizesAndNoSecret` |
 | Checking a hint twice or early | `shuffle.TestNoRangeReadsAHintThatAnotherLacksOrHasChecked`, `mixer.TestHintOfARangeIsNotCheckedWithAGap`* |
-| Cover from header counts or a failed lookup. Deleting a batch by its hash. | `admission.TestCopiesOnSeveralWorkersAreNoCoverAndShareTheirBody`*, `TestWorkersGiveReceiptsAndAddNoCopy` |
-| Sealing without a lost batch | `workertest.TestOperatorSignsOnlyWhileItHasItsBodies`, `admission.TestLostBodyIsFetchedFromAPeer` |
+| Cover from header counts or a failed lookup. Deleting a batch by its hash. | `admission.TestCopiesOnSeveralWorkersAreNoCoverAndShareTheirBody`*, `TestWorkersGiveReceiptsAndAddNoCopy`, `TestFailedLookupBatchesNothing` |
+| Sealing without a lost batch | `workertest.TestOperatorSignsOnlyWhileItHasItsBodies`, `admission.TestLostBodyIsFetchedFromAPeer`, `intake.TestAbstainingOperatorGivesNoAck` |
+
+A second model later compared this table with the design's list, by the tests' names and comments, and by the source of those in `mixer/pool_test.go`, `admission` and `workertest`.
+It found two gaps, and closed them: no test made the lookup of IDs fail, and none checked that an operator without a body gives no ack.
 
 `byzantinetest.TestPoolsReleaseNoShareBeforeTheGate`* joins them: nine operators, 20,480 rows, and two honest pools of two workers on real sockets. The last shuffler tags a row, the decision is delayed,
 a worker is replaced, and a worker of a malicious operator keeps asking for every share. Its last four runs took 48 to 78 s on three busy cores. That load got honest operators skipped, with and

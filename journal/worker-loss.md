@@ -1,0 +1,81 @@
+# Losing a worker
+
+## Problem
+
+A lost worker may cost its operator one round's shuffle, and never a receipt. The tests killed or paused a worker at one moment of a round.
+Nothing had tried a power loss, a full disk or the other phases, and the time of a large round with a loss was only calculated.
+
+## The faults
+
+`workertest` has three operators, of which the first has two workers. The first worker owns the only range.
+
+| Fault | How |
+|---|---|
+| Kill, pause | `SIGKILL`, `SIGSTOP` |
+| Cut | A relay holds back all bytes between the worker and its coordinator, and the end of each connection. Peers and clients still reach the worker. |
+| Power loss | A kill, and then zeros over every page that `cachestat` reports as dirty |
+| Full disk | A `tmpfs` that another process keeps mounted, and a file that takes its space every 20 ms |
+| Empty disk, old disk | A kill, and the data deleted or replaced by a copy from the start of the test |
+
+A loop device with a forced shutdown would be a truer power loss, but needs root. Zeroing needs no privilege. It loses more than a power failure
+within a page that was synced before, and less in that it keeps unsynced names and sizes.
+
+A phase is the last 200 ms of intake, or an event in the operator's log, which the test polls every millisecond. Rounds have about 220 rows, so a
+fault can land in the phase after its event. The default run gives each fault one phase, and `-all-phases` gives it all nine.
+
+## A frozen worker cost a second shuffle
+
+The first run of all phases failed once, with a pause. The operator had a new layout, and shuffled the next round at once. Its successor still had the old announcement, and asked the frozen worker
+for the list. A download followed its source to a new layout only after a refusal or an error, and a frozen worker gives neither. The peers skipped the operator after 4 s, and backed off in the round after.
+A machine that is switched off would do the same. Long rounds mostly hide this, because the warm-up before a cutoff refreshes all announcements.
+
+A download from a pool now asks for the announcement after each second without a byte. Asking before every download would add a round trip to each hop.
+
+## A full disk stopped its operator
+
+The pool's free space is that of the worker that fills first. So one full worker kept its operator unready until somebody removed it.
+
+| Option | Result |
+|---|---|
+| Leave the worker out below a fixed free space | Its work files are deleted with the layout, so it returns, and fills again in every round. Rejected by reasoning. |
+| Take it back only once it has more than just after leaving | A disk that is emptied within that moment keeps the worker out for ever. Rejected by reasoning. |
+| Between rounds, require its share of a round like the last, or like the open one if that is larger. In a round, require 32 MiB. | Built. It needs no history, and usually removes the worker before a round fails. |
+
+If all workers are full, all stay, so that pruning reaches them. An excluded worker counts as absent for the archive: the second copies serve, and it is not pruned.
+
+## The time of a large round
+
+Four cores cannot run nine pools at speed, so this is the simulator's model of 6,000,000 rows on four workers, with its new fault `loseWorker`. The healthy round takes
+44.4 s there, against 47 to 49 s [on 36 machines](pool-full-size.md). The goal is a factor of 1.45. Each figure is one run of a worker that dies.
+
+| Seconds after the cutoff | 0.5 | 5.5 | 10.5 | 15.5 | 20.5 | 25.5 | 30.5 | 35.5 | 40.5 |
+|---|---|---|---|---|---|---|---|---|---|
+| At operator 1, the third shuffler | 0.96 | 1.04 | 1.15 | 1.26 | 1.36 | **1.80** | 1.08 | 1.09 | 1.10 |
+| At operator 5 | 0.98 | 0.99 | 1.10 | 1.22 | 1.33 | **1.70** | 1.06 | 1.07 | 1.10 |
+| At operator 9, the last | 0.98 | 0.98 | 1.02 | 1.08 | 1.17 | **1.48** | 1.06 | 1.06 | 1.10 |
+
+**The goal is missed between the signing of a proof and its delivery.** The worst run, on a later commit, took 81.1 s against 45.0 s:
+
+| Until | What happens |
+|---|---|
+| 23.3 s | The operator signs its proof, and then sends its column `B` to all eight peers before the proof's file. |
+| 25.5 s | The worker dies. No peer has that file. |
+| 30.2 s | The peers wait as for a pause, although they hear the operator and it reports `job_failed`. |
+| 50.1 s | The last six operators shuffle again, without prepared pads, and at first beside downloads for the abandoned chain. |
+| 81.0 s | Proofs, verification and decryption |
+
+The design had calculated 20 s for this case, and it costs 36 s.
+
+Taking over the lost range would avoid the new chain. It needs the pads of the lost worker, and applies old secrets to refetched bytes, so it was not attempted.
+
+## Random faults
+
+`TestRandomFaultsBreakNoPromise` runs five operators with 3, 2, 2, 1 and 0 workers, in rounds of 20 s. `promisecheck` sends to the workers. About every 10 s, one of the faults above
+hits a worker or a coordinator, for up to 20 s. At most two operators are affected at once, and one of them may lose data. One coordinator and one of its workers are never damaged, since a
+process that keeps restarting shows no leak.
+
+- **The first run checked nothing.** The harness makes a child exit at the end of its standard input, and `petrel encrypt` had inherited that from the checker.
+- **The second overloaded the checker.** It had a label of 23,000 single requests at 600 a second, so that a round would have two ranges. With 13 processes on the same four cores,
+  the checker's retries grew to 7,000 open requests and 6.6 GB, and it sent nothing in time after round 10. The runs below have at most 1,500 rows a round, and so one range.
+- **A paused worker looked like a late reply,** because only coordinators are probed. A request to a worker is now excused while its operator has an injected fault.
+
