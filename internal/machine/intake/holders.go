@@ -14,7 +14,7 @@ import (
 // would lose if no other honest one held the batch. So an ack waits until the batch is replicated:
 //
 //   - more than a quorum of operators hold it, of which two are honest; or
-//   - every peer that sends HeldTips holds it; or
+//   - every peer that sends HeldTips holds it, except those that are catching up after an outage; or
 //   - the replication timeout has passed, in which peers were asked to fetch it at once.
 //
 // The timeout is needed because the peers that do not answer may be the malicious ones.
@@ -30,6 +30,8 @@ const (
 	minHeldTipsInterval = 10 * time.Millisecond
 	// heldTipsTimeout is how long after its last HeldTips a peer is waited for.
 	heldTipsTimeout = 3 * maxGossipInterval
+	// maxCatchUpTime bounds HeldTips.IsCatchingUp, because peers can cause fetches at will.
+	maxCatchUpTime = 30 * time.Second
 	// maxEarlyTipCount bounds, for each peer and label, the remembered HeldTips that precede their batches.
 	maxEarlyTipCount = 4096
 )
@@ -54,6 +56,25 @@ type holderState struct {
 	heldTipsTimes    [protocol.MaxOperatorCount + 1]time.Duration
 	absentPeers      machine.OperatorSet
 	nextHeldTipsTime time.Duration
+	// outageEndTime is when this operator started, or last missed the HeldTips of a quorum.
+	outageEndTime time.Duration
+	// hasCaughtUp says that it has lacked no batch at some time since. wasCatchingUp is what it has last announced.
+	hasCaughtUp, wasCatchingUp bool
+}
+
+// isCatchingUp reports whether this operator fetches the batches of its outage. It holds no new batch until it has their
+// ancestors, so each ack of a bare quorum would wait for it until the replication timeout.
+func (m *Machine) isCatchingUp() bool {
+	if m.hasCaughtUp || m.env.Uptime >= m.outageEndTime+maxCatchUpTime {
+		return false
+	}
+	for _, label := range m.labels {
+		if len(label.fetches) > 0 {
+			return true
+		}
+	}
+	m.hasCaughtUp = m.env.Uptime >= m.outageEndTime+heldTipsTimeout // The peers' gossip has arrived by then.
+	return false
 }
 
 // isReplicated reports whether the acks of held need wait for no more holders.
@@ -106,6 +127,9 @@ func (m *Machine) checkHolderWaits() {
 			m.absentPeers.Add(peer)
 		}
 	}
+	if (m.env.GetPeers()&^m.absentPeers).Len()+1 < m.env.Quorum() {
+		m.outageEndTime, m.hasCaughtUp = m.env.Uptime, false
+	}
 	if m.absentPeers != previous {
 		for _, wait := range slices.Concat(m.overdueWaits, m.recentWaits) {
 			m.endWait(wait.held, false)
@@ -146,9 +170,10 @@ func (m *Machine) sendHeldTips(isPeriodic bool) {
 			}
 		}
 	}
-	if isPeriodic || len(tips) > 0 {
-		m.nextHeldTipsTime = m.env.Uptime + minHeldTipsInterval
-		m.env.Broadcast(HeldTips{tips})
+	isCatchingUp := m.isCatchingUp()
+	if isPeriodic || len(tips) > 0 || isCatchingUp != m.wasCatchingUp {
+		m.nextHeldTipsTime, m.wasCatchingUp = m.env.Uptime+minHeldTipsInterval, isCatchingUp
+		m.env.Broadcast(HeldTips{tips, isCatchingUp})
 	}
 }
 
@@ -156,8 +181,12 @@ func (m *Machine) handleHeldTips(sender int, message HeldTips) {
 	if len(message.Tips) > roundrecord.MaxSealTips {
 		return
 	}
-	m.heldTipsTimes[sender] = m.env.Uptime
-	m.absentPeers.Remove(sender)
+	if message.IsCatchingUp {
+		m.heldTipsTimes[sender] = m.env.Uptime - heldTipsTimeout // The next tick counts it as absent.
+	} else {
+		m.heldTipsTimes[sender] = m.env.Uptime
+		m.absentPeers.Remove(sender)
+	}
 	for _, tip := range message.Tips {
 		if !m.getWindow().CanStore(tip.Label) {
 			continue

@@ -21,7 +21,7 @@ func TestAckFollowsASecondHonestHolder(t *testing.T) {
 	tip, otherLane := c.pushBatch(c.signBatch(NewLane(1, 1, 1), 1), 9), NewLane(1, 2, 1)
 	c.isDropped = func(sender, _ int, _ any) bool { return sender <= 4 }
 	for liar := 1; liar <= 4; liar++ {
-		c.nodes[9].HandleMessage(liar, HeldTips{[]roundrecord.Tip{tip}})
+		c.nodes[9].HandleMessage(liar, HeldTips{Tips: []roundrecord.Tip{tip}})
 	}
 	start := c.elapsed
 	for !c.nodes[9].findHeld(tip).IsAcked && c.elapsed < start+time.Second {
@@ -61,10 +61,10 @@ func TestAnnouncementsThatPrecedeTheirBatchesCountAndAreBounded(t *testing.T) {
 	c := newCluster(t)
 	n, signed := c.nodes[9], c.signBatch(NewLane(1, 1, 1), 1)
 	for peer := 2; peer <= 6; peer++ {
-		n.HandleMessage(peer, HeldTips{[]roundrecord.Tip{roundrecord.NewTip(signed.Header)}})
+		n.HandleMessage(peer, HeldTips{Tips: []roundrecord.Tip{roundrecord.NewTip(signed.Header)}})
 	}
 	for index := range 2 * maxEarlyTipCount {
-		n.HandleMessage(7, HeldTips{[]roundrecord.Tip{{Label: 1, Hash: protocol.Hash{byte(index), byte(index >> 8)}}}})
+		n.HandleMessage(7, HeldTips{Tips: []roundrecord.Tip{{Label: 1, Hash: protocol.Hash{byte(index), byte(index >> 8)}}}})
 	}
 	if tip := c.pushBatch(signed, 9); !n.findHeld(tip).IsAcked || len(n.labels[1].earlyHolders) != maxEarlyTipCount {
 		t.Errorf("IsAcked %t with %d early tips, expected true with %d", n.findHeld(tip).IsAcked, len(n.labels[1].earlyHolders), maxEarlyTipCount)
@@ -82,5 +82,26 @@ func TestBatchIsDeliveredOnceAQuorumHoldsIt(t *testing.T) {
 				t.Errorf("%d holders: operator %d reports %d deliveries, expected %d", holderCount, n.env.Self, len(n.delivered), expected)
 			}
 		}
+	}
+}
+
+// Operators 6 to 9 return, and get the new batches but not the earlier ones.
+func TestReceiptWaitsForNoPeerThatIsCatchingUp(t *testing.T) {
+	c, lane := newCluster(t), NewLane(1, 1, 1)
+	c.isDropped = func(sender, recipient int, _ any) bool { return max(sender, recipient) > 5 }
+	c.submitBatch(lane, 1)
+	c.runFor(2 * heldTipsTimeout)
+	c.isDropped = func(sender, _ int, content any) bool {
+		_, isRequest := content.(FetchRequest)
+		return isRequest
+	}
+	c.runFor(2 * maxGossipInterval)
+	tip := c.submitBatch(lane, 1)
+	c.runFor(5 * stepDuration)
+	c.checkReceipt(1, tip, true)
+
+	c.runFor(maxCatchUpTime + heldTipsTimeout)
+	if absent := c.nodes[1].absentPeers & c.nodes[1].env.GetPeers(); absent != 0 {
+		t.Errorf("peers %b are absent after maxCatchUpTime, expected none", absent)
 	}
 }

@@ -53,6 +53,8 @@ type TipGossip struct {
 // no fetch.
 type HeldTips struct {
 	Tips []roundrecord.Tip
+	// IsCatchingUp says that no ack should wait for the sender, as during its outage.
+	IsCatchingUp bool `cbor:",omitempty"`
 }
 
 // FetchRequest asks for the batch Tip and its ancestors, newest first. The reply
