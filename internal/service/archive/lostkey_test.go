@@ -1,6 +1,7 @@
 package archive_test
 
 import (
+	"net/http"
 	"testing"
 
 	"petrel.example/petrel/internal/roundrecord"
@@ -11,7 +12,10 @@ import (
 // The shares can be lost after this operator has decrypted a round, and before a quorum has signed its header.
 func TestCertifiedLossOfAKeyReplacesAnEndorsedTranscript(t *testing.T) {
 	archivetest.RunInBubble(t, func(t *testing.T) {
-		f, round := archivetest.NewFixture(t), archivetest.GetRounds()[0]
+		signer := http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+			writer.WriteHeader(http.StatusOK) // Both lists of the certified header are empty.
+		})
+		f, round := archivetest.NewFixture(t, signer), archivetest.GetRounds()[0]
 		f.RequireError(f.RunWriteJob(round), nil)
 		lost := round.Clone()
 		lost.Header.HeaderKeys = protocol.HeaderKeys{KeyID: round.Network.ID, KeyFirstLabel: 1, IsKeyLost: true}
