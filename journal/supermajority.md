@@ -69,11 +69,16 @@ ten replies over 3 s, which is [an open bug](bugs/replies-over-three-seconds.md)
 The simulator's roster was a set of constants. Seeds now take it as an argument, and the constants remain for plans and scenarios of nine. A seed of 13 costs about 2 s of CPU time, against 0.7 s,
 so the regular suite runs only 156 of them.
 
-Seeds 0 to 239 of all models and 0 to 119 of the new one passed.
+We ran 900 seeds: 0 to 599 of all models, and 0 to 299 of the new one. None forked, lost a receipt or decrypted a second set. One, seed 333, made no progress. The aim was some thousand, which three cores did not allow.
+After the cascade had changed again, only that seed and the regular 156 were repeated, and passed.
 
 The new model, four liars with crashes, partitions and delays of up to 4Δ at all honest operators, forks five of nine. `TestLiarsAtAnyTimingForkMajority` asserts that, so the model cannot become harmless unnoticed.
 
-**One failure, which was the test's.** The model first required five rounds within 180 s of the last repair. Seed 44 missed that without any fork or lost receipt. Four rounds were overdue, links took up to 0.45 s,
+**Seed 333 was a livelock in the cascade, whose code is the same for every threshold.** An honest leader restarted, signed a second stage, and became an outlier. Each later epoch excluded it and the four liars, and so ended within 0.5 s.
+An outlier's total decayed by an eighth in each epoch, which should have ended that. But on links of 0.45 s, the leader was charged about 0.06 budgets while the accusations travelled. Its total thus settled near 0.47, above the limit of 0.4.
+Not charging an outlier fixed the seed. So did commit 50c6b614 by itself, which had meanwhile replaced the decay by a readmission in every eighth epoch, and we kept only that.
+
+**One failure was the test's.** The model first required five rounds within 180 s of the last repair. Seed 44 missed that without any fork or lost receipt. Four rounds were overdue, links took up to 0.45 s,
 and the liars delayed each round in turn, the third by 97 s, because honest operators had restarted and forced a second epoch. No promise covers a backlog: the bound against liars assumes that the previous round is published.
 That model now allows each round 180 s from the previous one. The other models keep their deadline.
 
