@@ -6,6 +6,7 @@ import (
 
 	"petrel.example/petrel/internal/machine"
 	"petrel.example/petrel/internal/machine/liveness"
+	"petrel.example/petrel/internal/machine/machinetest"
 	"petrel.example/petrel/internal/machine/replica"
 	"petrel.example/petrel/internal/machine/rotation"
 	"petrel.example/petrel/protocol"
@@ -88,20 +89,20 @@ func TestWithheldApprovalFindsSharesStored(t *testing.T) {
 	w := startScenario(t, 1, setKeyEpochs)
 	w.coalition.members = newSet(4)
 	var complete protocol.Amendment
-	// Operator 4 sends nothing that has the complete key, until the last round that can adopt it.
-	w.filterLink = func(sender, _ int, message machine.Message) bool {
+	// Operator 4 adds its approval only in the last round that can adopt the key.
+	w.filterLink = func(sender, recipient int, message machine.Message) bool {
 		approvals, _ := message.(replica.Approvals)
-		if len(approvals.Amendment.Approvals) == operatorCount {
+		if len(approvals.Amendment.Approvals) == operatorCount-1 {
 			complete = approvals.Amendment
+			complete.Approvals = machinetest.SignAll(allOperators, complete.Statement())
 		}
-		return sender != 4 || !approvals.Amendment.IsKeyAmendment()
+		return sender != 4 && recipient != 4 || !approvals.Amendment.IsKeyAmendment()
 	}
-	w.waitUntil("a complete key", time.Minute, func() bool { return complete.IsKeyAmendment() })
-	w.coalition.isSilent = true
-	w.runUntil(w.getCutoff(complete.ExpiryRound-1)+roundDuration/4, nil)
+	w.waitUntil("eight approvals", time.Minute, func() bool { return complete.IsKeyAmendment() })
+	w.waitForPublication(w.getHonest(), complete.ExpiryRound-1)
 	w.applyToNodes(w.getHonest(), (*node).crash)
 	w.applyToNodes(w.getHonest(), (*node).start)
-	w.runFor(roundDuration / 2)
+	w.runFor(time.Second)
 	w.expect(w.getNextKeyLabel() == 0, "the key is adopted without the withheld approval")
 	w.coalition.deliver(w.getNode(4), w.getHonest(), 0, replica.Approvals{Amendment: complete})
 	firstLabel := w.waitForNextKey(2)
@@ -136,10 +137,10 @@ func TestPreviousKeyLabelIsNeitherCoverNorInput(t *testing.T) {
 	w.runUntil(w.getCutoff(secondKeyLabel-1)-2*time.Second, nil)
 	leftovers := w.newSubmissionIDs(secondKeyLabel-1, 2)
 	w.getNode(1).submit(leftovers...)
-	w.runFor(4 * time.Second)
+	w.runFor(3 * time.Second)
 	w.getNode(2).submit(w.newSubmissionIDs(secondKeyLabel-1, 3)...)
 	w.getNode(3).submit(w.newSubmissionIDs(secondKeyLabel, 2)...)
-	w.runFor(4 * time.Second)
+	w.runFor(2500 * time.Millisecond) // Any other label would still be acked for 1.5 s.
 	w.expect(len(w.checker.receipts) == 0, "%d receipts with two submissions under the new key",
 		len(w.checker.receipts))
 	w.getNode(3).submit(w.newSubmissionID(secondKeyLabel))
