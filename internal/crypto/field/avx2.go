@@ -152,7 +152,12 @@ func getWordsAVX2(z *Element, words *Words) {
 	}
 }
 
-func addAndSubtractProductAVX2(sum, difference, c, a, b, aAlias, bAlias *Element) {
+func addAndSubtractProductAVX2(sum, difference, c, a, b, aAlias, bAlias *Element, isNegative Mask) {
 	multiplyAVX2(difference, a, b, aAlias, bAlias)
-	addAndSubtractAVX2(sum, difference, c, difference)
+	addAndSubtractAndNegateAVX2(sum, difference, c, difference, isNegative)
+}
+
+func addAndSubtractFromDoubleAVX2(sum, difference, c, a, b, aAlias, bAlias *Element, isNegative Mask) {
+	multiplyAVX2(difference, a, b, aAlias, bAlias)
+	doubleAndAddAndSubtractAVX2(sum, difference, c, difference, isNegative)
 }

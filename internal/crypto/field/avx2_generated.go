@@ -381,6 +381,141 @@ func addAndSubtractHalfAVX2(sum, difference, a, b *halfLimbs) {
 	}
 }
 
+func addAndSubtractSignedAVX2(sum, difference, a, b *Element, isNegative Mask) {
+	signs0, signs1 := expandSigns(isNegative)
+	addAndSubtractSignedHalfAVX2(getHalf(sum, 0), getHalf(difference, 0), getHalf(a, 0), getHalf(b, 0), signs0)
+	addAndSubtractSignedHalfAVX2(getHalf(sum, 1), getHalf(difference, 1), getHalf(a, 1), getHalf(b, 1), signs1)
+}
+
+func addAndSubtractSignedHalfAVX2(sum, difference, a, b *halfLimbs, signs uint64x4) {
+	k := avx2Constants
+	unit := k.unit
+	{
+		s0 := a[0].Add(flipSigns(b[0], signs))
+		s1 := a[2].Add(flipSigns(b[2], signs))
+		s2 := a[4].Add(flipSigns(b[4], signs))
+		s3 := a[6].Add(flipSigns(b[6], signs))
+		s4 := a[8].Add(flipSigns(b[8], signs))
+		c0, r0 := roundToInteger(s0), s0.Sub(roundToInteger(s0))
+		c1, r1 := roundToInteger(s1), s1.Sub(roundToInteger(s1))
+		c2, r2 := roundToInteger(s2), s2.Sub(roundToInteger(s2))
+		c3, r3 := roundToInteger(s3), s3.Sub(roundToInteger(s3))
+		c4, r4 := roundToInteger(s4), s4.Sub(roundToInteger(s4))
+		sum[2] = c0.MulAdd(unit, r1)
+		sum[4] = c1.MulAdd(unit, r2)
+		sum[6] = c2.MulAdd(unit, r3)
+		sum[8] = c3.MulAdd(unit, r4)
+		sum[0] = c4.MulAdd(k.nineteenUnits, r0)
+	}
+	{
+		s0 := a[0].Sub(flipSigns(b[0], signs))
+		s1 := a[2].Sub(flipSigns(b[2], signs))
+		s2 := a[4].Sub(flipSigns(b[4], signs))
+		s3 := a[6].Sub(flipSigns(b[6], signs))
+		s4 := a[8].Sub(flipSigns(b[8], signs))
+		c0, r0 := roundToInteger(s0), s0.Sub(roundToInteger(s0))
+		c1, r1 := roundToInteger(s1), s1.Sub(roundToInteger(s1))
+		c2, r2 := roundToInteger(s2), s2.Sub(roundToInteger(s2))
+		c3, r3 := roundToInteger(s3), s3.Sub(roundToInteger(s3))
+		c4, r4 := roundToInteger(s4), s4.Sub(roundToInteger(s4))
+		difference[2] = c0.MulAdd(unit, r1)
+		difference[4] = c1.MulAdd(unit, r2)
+		difference[6] = c2.MulAdd(unit, r3)
+		difference[8] = c3.MulAdd(unit, r4)
+		difference[0] = c4.MulAdd(k.nineteenUnits, r0)
+	}
+}
+
+func doubleAndAddAndSubtractAVX2(sum, difference, a, b *Element, isNegative Mask) {
+	signs0, signs1 := expandSigns(isNegative)
+	doubleAndAddAndSubtractHalfAVX2(getHalf(sum, 0), getHalf(difference, 0), getHalf(a, 0), getHalf(b, 0), signs0)
+	doubleAndAddAndSubtractHalfAVX2(getHalf(sum, 1), getHalf(difference, 1), getHalf(a, 1), getHalf(b, 1), signs1)
+}
+
+func doubleAndAddAndSubtractHalfAVX2(sum, difference, a, b *halfLimbs, signs uint64x4) {
+	k := avx2Constants
+	unit := k.unit
+	{
+		s0 := a[0].Add(a[0]).Add(flipSigns(b[0], signs))
+		s1 := a[2].Add(a[2]).Add(flipSigns(b[2], signs))
+		s2 := a[4].Add(a[4]).Add(flipSigns(b[4], signs))
+		s3 := a[6].Add(a[6]).Add(flipSigns(b[6], signs))
+		s4 := a[8].Add(a[8]).Add(flipSigns(b[8], signs))
+		c0, r0 := roundToInteger(s0), s0.Sub(roundToInteger(s0))
+		c1, r1 := roundToInteger(s1), s1.Sub(roundToInteger(s1))
+		c2, r2 := roundToInteger(s2), s2.Sub(roundToInteger(s2))
+		c3, r3 := roundToInteger(s3), s3.Sub(roundToInteger(s3))
+		c4, r4 := roundToInteger(s4), s4.Sub(roundToInteger(s4))
+		sum[2] = c0.MulAdd(unit, r1)
+		sum[4] = c1.MulAdd(unit, r2)
+		sum[6] = c2.MulAdd(unit, r3)
+		sum[8] = c3.MulAdd(unit, r4)
+		sum[0] = c4.MulAdd(k.nineteenUnits, r0)
+	}
+	{
+		s0 := a[0].Add(a[0]).Sub(flipSigns(b[0], signs))
+		s1 := a[2].Add(a[2]).Sub(flipSigns(b[2], signs))
+		s2 := a[4].Add(a[4]).Sub(flipSigns(b[4], signs))
+		s3 := a[6].Add(a[6]).Sub(flipSigns(b[6], signs))
+		s4 := a[8].Add(a[8]).Sub(flipSigns(b[8], signs))
+		c0, r0 := roundToInteger(s0), s0.Sub(roundToInteger(s0))
+		c1, r1 := roundToInteger(s1), s1.Sub(roundToInteger(s1))
+		c2, r2 := roundToInteger(s2), s2.Sub(roundToInteger(s2))
+		c3, r3 := roundToInteger(s3), s3.Sub(roundToInteger(s3))
+		c4, r4 := roundToInteger(s4), s4.Sub(roundToInteger(s4))
+		difference[2] = c0.MulAdd(unit, r1)
+		difference[4] = c1.MulAdd(unit, r2)
+		difference[6] = c2.MulAdd(unit, r3)
+		difference[8] = c3.MulAdd(unit, r4)
+		difference[0] = c4.MulAdd(k.nineteenUnits, r0)
+	}
+}
+
+func addAndSubtractAndNegateAVX2(sum, difference, a, b *Element, isNegative Mask) {
+	signs0, signs1 := expandSigns(isNegative)
+	addAndSubtractAndNegateHalfAVX2(getHalf(sum, 0), getHalf(difference, 0), getHalf(a, 0), getHalf(b, 0), signs0)
+	addAndSubtractAndNegateHalfAVX2(getHalf(sum, 1), getHalf(difference, 1), getHalf(a, 1), getHalf(b, 1), signs1)
+}
+
+func addAndSubtractAndNegateHalfAVX2(sum, difference, a, b *halfLimbs, signs uint64x4) {
+	k := avx2Constants
+	unit := k.unit
+	{
+		s0 := a[0].Add(b[0])
+		s1 := a[2].Add(b[2])
+		s2 := a[4].Add(b[4])
+		s3 := a[6].Add(b[6])
+		s4 := a[8].Add(b[8])
+		c0, r0 := roundToInteger(s0), s0.Sub(roundToInteger(s0))
+		c1, r1 := roundToInteger(s1), s1.Sub(roundToInteger(s1))
+		c2, r2 := roundToInteger(s2), s2.Sub(roundToInteger(s2))
+		c3, r3 := roundToInteger(s3), s3.Sub(roundToInteger(s3))
+		c4, r4 := roundToInteger(s4), s4.Sub(roundToInteger(s4))
+		sum[2] = c0.MulAdd(unit, r1)
+		sum[4] = c1.MulAdd(unit, r2)
+		sum[6] = c2.MulAdd(unit, r3)
+		sum[8] = c3.MulAdd(unit, r4)
+		sum[0] = c4.MulAdd(k.nineteenUnits, r0)
+	}
+	{
+		s0 := flipSigns(a[0].Sub(b[0]), signs)
+		s1 := flipSigns(a[2].Sub(b[2]), signs)
+		s2 := flipSigns(a[4].Sub(b[4]), signs)
+		s3 := flipSigns(a[6].Sub(b[6]), signs)
+		s4 := flipSigns(a[8].Sub(b[8]), signs)
+		c0, r0 := roundToInteger(s0), s0.Sub(roundToInteger(s0))
+		c1, r1 := roundToInteger(s1), s1.Sub(roundToInteger(s1))
+		c2, r2 := roundToInteger(s2), s2.Sub(roundToInteger(s2))
+		c3, r3 := roundToInteger(s3), s3.Sub(roundToInteger(s3))
+		c4, r4 := roundToInteger(s4), s4.Sub(roundToInteger(s4))
+		difference[2] = c0.MulAdd(unit, r1)
+		difference[4] = c1.MulAdd(unit, r2)
+		difference[6] = c2.MulAdd(unit, r3)
+		difference[8] = c3.MulAdd(unit, r4)
+		difference[0] = c4.MulAdd(k.nineteenUnits, r0)
+	}
+}
+
 func gatherAVX2(t *Table, record []Element, indices *Indices) {
 	switch len(record) {
 	case 3:

@@ -16,6 +16,14 @@ func expandMask(condition Mask) (low, high uint64x4) {
 		bits.And(laneBits[1]).Equal(laneBits[1]).ToInt64x4().AsUint64x4()
 }
 
+// expandSigns returns the sign bit in the lanes of condition, for both halves.
+func expandSigns(condition Mask) (low, high uint64x4) {
+	low, high = expandMask(condition)
+	return low.And(avx2Constants.signBit), high.And(avx2Constants.signBit)
+}
+
+func flipSigns(x float64x4, signs uint64x4) float64x4 { return x.AsUint64x4().Xor(signs).AsFloat64x4() }
+
 func selectBits(ifSet, ifClear, mask uint64x4) uint64x4 {
 	return ifSet.Xor(ifClear).And(mask).Xor(ifClear)
 }
@@ -29,8 +37,7 @@ func selectAVX2(z, a, b *Element, condition Mask) {
 }
 
 func negateIfAVX2(z, a *Element, condition Mask) {
-	low, high := expandMask(condition)
-	low, high = low.And(avx2Constants.signBit), high.And(avx2Constants.signBit)
+	low, high := expandSigns(condition)
 	result, x := asSplitLines(z), asSplitLines(a)
 	for i := range result {
 		result[i][0], result[i][1] = x[i][0].Xor(low), x[i][1].Xor(high)

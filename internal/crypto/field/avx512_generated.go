@@ -125,7 +125,7 @@ func multiplyAVX512(z, a, b, aAlias, bAlias *Element) {
 	asAVX512Limbs(z)[4] = r
 }
 
-func addAndSubtractProductAVX512(sum, difference, c, a, b, aAlias, bAlias *Element) {
+func addAndSubtractProductAVX512(sum, difference, c, a, b, aAlias, bAlias *Element, isNegative Mask) {
 	k := avx512Constants
 
 	// n[i] estimates column i divided by 2^61, and q[i] = n[i] * 2^10.
@@ -232,21 +232,152 @@ func addAndSubtractProductAVX512(sum, difference, c, a, b, aAlias, bAlias *Eleme
 	r := t0.And(mask).Add(t4.ShiftAllRight(limbBits).Mul(nineteen))
 	c0 := asAVX512Limbs(c)[0]
 	asAVX512Limbs(sum)[0] = c0.Add(r)
+	asAVX512Limbs(difference)[0] = r.Sub(c0).Merge(c0.Sub(r), archsimd.Mask64x8FromBits(uint8(isNegative)))
+	r = t1.And(mask).Add(t0.ShiftAllRight(limbBits))
+	c1 := asAVX512Limbs(c)[1]
+	asAVX512Limbs(sum)[1] = c1.Add(r)
+	asAVX512Limbs(difference)[1] = r.Sub(c1).Merge(c1.Sub(r), archsimd.Mask64x8FromBits(uint8(isNegative)))
+	r = t2.And(mask).Add(t1.ShiftAllRight(limbBits))
+	c2 := asAVX512Limbs(c)[2]
+	asAVX512Limbs(sum)[2] = c2.Add(r)
+	asAVX512Limbs(difference)[2] = r.Sub(c2).Merge(c2.Sub(r), archsimd.Mask64x8FromBits(uint8(isNegative)))
+	r = t3.And(mask).Add(t2.ShiftAllRight(limbBits))
+	c3 := asAVX512Limbs(c)[3]
+	asAVX512Limbs(sum)[3] = c3.Add(r)
+	asAVX512Limbs(difference)[3] = r.Sub(c3).Merge(c3.Sub(r), archsimd.Mask64x8FromBits(uint8(isNegative)))
+	r = t4.And(mask).Add(t3.ShiftAllRight(limbBits))
+	c4 := asAVX512Limbs(c)[4]
+	asAVX512Limbs(sum)[4] = c4.Add(r)
+	asAVX512Limbs(difference)[4] = r.Sub(c4).Merge(c4.Sub(r), archsimd.Mask64x8FromBits(uint8(isNegative)))
+}
+
+func addAndSubtractFromDoubleAVX512(sum, difference, c, a, b, aAlias, bAlias *Element, isNegative Mask) {
+	k := avx512Constants
+
+	// n[i] estimates column i divided by 2^61, and q[i] = n[i] * 2^10.
+	sum1 := k.bias
+	sum2 := k.bias
+	sum3 := k.bias
+	sum4 := k.bias
+	a0Float := asAVX512Limbs(a)[0].ConvertToFloat64()
+	b4Float := asAVX512Limbs(b)[4].ConvertToFloat64()
+	sum4 = a0Float.MulAdd(b4Float, sum4)
+	b3Float := asAVX512Limbs(b)[3].ConvertToFloat64()
+	sum3 = a0Float.MulAdd(b3Float, sum3)
+	b2Float := asAVX512Limbs(b)[2].ConvertToFloat64()
+	sum2 = a0Float.MulAdd(b2Float, sum2)
+	b1Float := asAVX512Limbs(b)[1].ConvertToFloat64()
+	sum1 = a0Float.MulAdd(b1Float, sum1)
+	b0Float := asAVX512Limbs(b)[0].ConvertToFloat64()
+	sum0 := a0Float.Mul(b0Float)
+	a1Float := asAVX512Limbs(a)[1].ConvertToFloat64()
+	floatNineteen := k.floatNineteen
+	b4Floatx19 := b4Float.Mul(floatNineteen)
+	sum0 = a1Float.MulAdd(b4Floatx19, sum0)
+	sum4 = a1Float.MulAdd(b3Float, sum4)
+	sum3 = a1Float.MulAdd(b2Float, sum3)
+	sum2 = a1Float.MulAdd(b1Float, sum2)
+	sum1 = a1Float.MulAdd(b0Float, sum1)
+	a2Float := asAVX512Limbs(a)[2].ConvertToFloat64()
+	sum1 = a2Float.MulAdd(b4Floatx19, sum1)
+	b3Floatx19 := b3Float.Mul(floatNineteen)
+	sum0 = a2Float.MulAdd(b3Floatx19, sum0)
+	sum4 = a2Float.MulAdd(b2Float, sum4)
+	sum3 = a2Float.MulAdd(b1Float, sum3)
+	sum2 = a2Float.MulAdd(b0Float, sum2)
+	a3Float := asAVX512Limbs(a)[3].ConvertToFloat64()
+	sum2 = a3Float.MulAdd(b4Floatx19, sum2)
+	sum1 = a3Float.MulAdd(b3Floatx19, sum1)
+	b2Floatx19 := b2Float.Mul(floatNineteen)
+	sum0 = a3Float.MulAdd(b2Floatx19, sum0)
+	sum4 = a3Float.MulAdd(b1Float, sum4)
+	sum3 = a3Float.MulAdd(b0Float, sum3)
+	a4Float := asAVX512Limbs(a)[4].ConvertToFloat64()
+	sum3 = b4Floatx19.MulAdd(a4Float, sum3)
+	sum2 = b3Floatx19.MulAdd(a4Float, sum2)
+	sum1 = b2Floatx19.MulAdd(a4Float, sum1)
+	b1Floatx19 := b1Float.Mul(floatNineteen)
+	sum0 = b1Floatx19.MulAdd(a4Float, sum0)
+	sum4 = a4Float.MulAdd(b0Float, sum4)
+	sum0 = sum0.Add(k.bias)
+	n0 := sum0.AsInt64x8().Sub(k.bias.AsInt64x8())
+	n1 := sum1.AsInt64x8().Sub(k.bias.AsInt64x8())
+	n2 := sum2.AsInt64x8().Sub(k.bias.AsInt64x8())
+	n3 := sum3.AsInt64x8().Sub(k.bias.AsInt64x8())
+	n4 := sum4.AsInt64x8().Sub(k.bias.AsInt64x8())
+	t0 := n4.Mul(k.shiftedNineteen).Sub(n0.ShiftAllLeft(limbBits + quotientShift))
+	t1 := n0.ShiftAllLeft(quotientShift).Sub(n1.ShiftAllLeft(limbBits + quotientShift))
+	t2 := n1.ShiftAllLeft(quotientShift).Sub(n2.ShiftAllLeft(limbBits + quotientShift))
+	t3 := n2.ShiftAllLeft(quotientShift).Sub(n3.ShiftAllLeft(limbBits + quotientShift))
+	t4 := n3.ShiftAllLeft(quotientShift).Sub(n4.ShiftAllLeft(limbBits + quotientShift))
+
+	// t[i] = column i - q[i]*2^51 + q[i-1], modulo 2^64.
+	a0 := asAVX512Limbs(aAlias)[0]
+	b4 := asAVX512Limbs(bAlias)[4]
+	t4 = t4.Add(a0.Mul(b4))
+	b3 := asAVX512Limbs(bAlias)[3]
+	t3 = t3.Add(a0.Mul(b3))
+	b2 := asAVX512Limbs(bAlias)[2]
+	t2 = t2.Add(a0.Mul(b2))
+	b1 := asAVX512Limbs(bAlias)[1]
+	t1 = t1.Add(a0.Mul(b1))
+	b0 := asAVX512Limbs(bAlias)[0]
+	t0 = t0.Add(a0.Mul(b0))
+	a1 := asAVX512Limbs(aAlias)[1]
+	nineteen := k.nineteen
+	b4x19 := b4.Mul(nineteen)
+	t0 = t0.Add(a1.Mul(b4x19))
+	t4 = t4.Add(a1.Mul(b3))
+	t3 = t3.Add(a1.Mul(b2))
+	t2 = t2.Add(a1.Mul(b1))
+	t1 = t1.Add(a1.Mul(b0))
+	a2 := asAVX512Limbs(aAlias)[2]
+	t1 = t1.Add(a2.Mul(b4x19))
+	b3x19 := b3.Mul(nineteen)
+	t0 = t0.Add(a2.Mul(b3x19))
+	t4 = t4.Add(a2.Mul(b2))
+	t3 = t3.Add(a2.Mul(b1))
+	t2 = t2.Add(a2.Mul(b0))
+	a3 := asAVX512Limbs(aAlias)[3]
+	t2 = t2.Add(a3.Mul(b4x19))
+	t1 = t1.Add(a3.Mul(b3x19))
+	b2x19 := b2.Mul(nineteen)
+	t0 = t0.Add(a3.Mul(b2x19))
+	t4 = t4.Add(a3.Mul(b1))
+	t3 = t3.Add(a3.Mul(b0))
+	a4 := asAVX512Limbs(aAlias)[4]
+	t3 = t3.Add(a4.Mul(b4x19))
+	t2 = t2.Add(a4.Mul(b3x19))
+	t1 = t1.Add(a4.Mul(b2x19))
+	b1x19 := b1.Mul(nineteen)
+	t0 = t0.Add(a4.Mul(b1x19))
+	t4 = t4.Add(a4.Mul(b0))
+
+	// One carry step gives magnitude 1.
+	mask := k.limbMask
+	r := t0.And(mask).Add(t4.ShiftAllRight(limbBits).Mul(nineteen))
+	c0 := asAVX512Limbs(c)[0]
+	c0, r = c0.Add(c0), int64x8{}.Sub(r).Merge(r, archsimd.Mask64x8FromBits(uint8(isNegative)))
+	asAVX512Limbs(sum)[0] = c0.Add(r)
 	asAVX512Limbs(difference)[0] = c0.Sub(r)
 	r = t1.And(mask).Add(t0.ShiftAllRight(limbBits))
 	c1 := asAVX512Limbs(c)[1]
+	c1, r = c1.Add(c1), int64x8{}.Sub(r).Merge(r, archsimd.Mask64x8FromBits(uint8(isNegative)))
 	asAVX512Limbs(sum)[1] = c1.Add(r)
 	asAVX512Limbs(difference)[1] = c1.Sub(r)
 	r = t2.And(mask).Add(t1.ShiftAllRight(limbBits))
 	c2 := asAVX512Limbs(c)[2]
+	c2, r = c2.Add(c2), int64x8{}.Sub(r).Merge(r, archsimd.Mask64x8FromBits(uint8(isNegative)))
 	asAVX512Limbs(sum)[2] = c2.Add(r)
 	asAVX512Limbs(difference)[2] = c2.Sub(r)
 	r = t3.And(mask).Add(t2.ShiftAllRight(limbBits))
 	c3 := asAVX512Limbs(c)[3]
+	c3, r = c3.Add(c3), int64x8{}.Sub(r).Merge(r, archsimd.Mask64x8FromBits(uint8(isNegative)))
 	asAVX512Limbs(sum)[3] = c3.Add(r)
 	asAVX512Limbs(difference)[3] = c3.Sub(r)
 	r = t4.And(mask).Add(t3.ShiftAllRight(limbBits))
 	c4 := asAVX512Limbs(c)[4]
+	c4, r = c4.Add(c4), int64x8{}.Sub(r).Merge(r, archsimd.Mask64x8FromBits(uint8(isNegative)))
 	asAVX512Limbs(sum)[4] = c4.Add(r)
 	asAVX512Limbs(difference)[4] = c4.Sub(r)
 }
@@ -375,6 +506,31 @@ func addAndSubtractAVX512(sum, difference, a, b *Element) {
 	asAVX512Limbs(difference)[4] = x.Sub(y)
 }
 
+func addAndSubtractSignedAVX512(sum, difference, a, b *Element, condition Mask) {
+	var x, y int64x8
+	mask := archsimd.Mask64x8FromBits(uint8(condition))
+	x, y = asAVX512Limbs(a)[0], asAVX512Limbs(b)[0]
+	y = int64x8{}.Sub(y).Merge(y, mask)
+	asAVX512Limbs(sum)[0] = x.Add(y)
+	asAVX512Limbs(difference)[0] = x.Sub(y)
+	x, y = asAVX512Limbs(a)[1], asAVX512Limbs(b)[1]
+	y = int64x8{}.Sub(y).Merge(y, mask)
+	asAVX512Limbs(sum)[1] = x.Add(y)
+	asAVX512Limbs(difference)[1] = x.Sub(y)
+	x, y = asAVX512Limbs(a)[2], asAVX512Limbs(b)[2]
+	y = int64x8{}.Sub(y).Merge(y, mask)
+	asAVX512Limbs(sum)[2] = x.Add(y)
+	asAVX512Limbs(difference)[2] = x.Sub(y)
+	x, y = asAVX512Limbs(a)[3], asAVX512Limbs(b)[3]
+	y = int64x8{}.Sub(y).Merge(y, mask)
+	asAVX512Limbs(sum)[3] = x.Add(y)
+	asAVX512Limbs(difference)[3] = x.Sub(y)
+	x, y = asAVX512Limbs(a)[4], asAVX512Limbs(b)[4]
+	y = int64x8{}.Sub(y).Merge(y, mask)
+	asAVX512Limbs(sum)[4] = x.Add(y)
+	asAVX512Limbs(difference)[4] = x.Sub(y)
+}
+
 func selectAVX512(z, a, b *Element, condition Mask) {
 	mask := archsimd.Mask64x8FromBits(uint8(condition))
 	asAVX512Limbs(z)[0] = asAVX512Limbs(a)[0].Merge(asAVX512Limbs(b)[0], mask)
@@ -391,36 +547,6 @@ func negateIfAVX512(z, a *Element, condition Mask) {
 	asAVX512Limbs(z)[2] = asAVX512Limbs(a)[2].Xor(mask).Sub(mask)
 	asAVX512Limbs(z)[3] = asAVX512Limbs(a)[3].Xor(mask).Sub(mask)
 	asAVX512Limbs(z)[4] = asAVX512Limbs(a)[4].Xor(mask).Sub(mask)
-}
-
-func swapAndNegateIfAVX512(z, a *[3]Element, condition Mask) {
-	mask := archsimd.Mask64x8FromBits(uint8(condition))
-	var x, y, zero int64x8
-	x, y = asAVX512Limbs(&a[0])[0], asAVX512Limbs(&a[1])[0]
-	asAVX512Limbs(&z[0])[0] = y.Merge(x, mask)
-	asAVX512Limbs(&z[1])[0] = x.Merge(y, mask)
-	x = asAVX512Limbs(&a[2])[0]
-	asAVX512Limbs(&z[2])[0] = zero.Sub(x).Merge(x, mask)
-	x, y = asAVX512Limbs(&a[0])[1], asAVX512Limbs(&a[1])[1]
-	asAVX512Limbs(&z[0])[1] = y.Merge(x, mask)
-	asAVX512Limbs(&z[1])[1] = x.Merge(y, mask)
-	x = asAVX512Limbs(&a[2])[1]
-	asAVX512Limbs(&z[2])[1] = zero.Sub(x).Merge(x, mask)
-	x, y = asAVX512Limbs(&a[0])[2], asAVX512Limbs(&a[1])[2]
-	asAVX512Limbs(&z[0])[2] = y.Merge(x, mask)
-	asAVX512Limbs(&z[1])[2] = x.Merge(y, mask)
-	x = asAVX512Limbs(&a[2])[2]
-	asAVX512Limbs(&z[2])[2] = zero.Sub(x).Merge(x, mask)
-	x, y = asAVX512Limbs(&a[0])[3], asAVX512Limbs(&a[1])[3]
-	asAVX512Limbs(&z[0])[3] = y.Merge(x, mask)
-	asAVX512Limbs(&z[1])[3] = x.Merge(y, mask)
-	x = asAVX512Limbs(&a[2])[3]
-	asAVX512Limbs(&z[2])[3] = zero.Sub(x).Merge(x, mask)
-	x, y = asAVX512Limbs(&a[0])[4], asAVX512Limbs(&a[1])[4]
-	asAVX512Limbs(&z[0])[4] = y.Merge(x, mask)
-	asAVX512Limbs(&z[1])[4] = x.Merge(y, mask)
-	x = asAVX512Limbs(&a[2])[4]
-	asAVX512Limbs(&z[2])[4] = zero.Sub(x).Merge(x, mask)
 }
 
 func permuteAVX512(results, firsts, seconds []Element, sources *Permutation) {

@@ -13,7 +13,11 @@ var (
 	squareLanes                = selectFunction(squareAVX512, squareAVX2, squarePortable)
 	selectLanes                = selectFunction(selectAVX512, selectAVX2, selectPortable)
 	negateIfLanes              = selectFunction(negateIfAVX512, negateIfAVX2, negateIfPortable)
-	swapAndNegateIfLanes       = selectFunction(swapAndNegateIfAVX512, swapAndNegateIfGeneric, swapAndNegateIfGeneric)
+
+	addAndSubtractSignedLanes = selectFunction(
+		addAndSubtractSignedAVX512, addAndSubtractSignedAVX2, addAndSubtractSignedPortable)
+	addAndSubtractFromDoubleLanes = selectFunction(
+		addAndSubtractFromDoubleAVX512, addAndSubtractFromDoubleAVX2, addAndSubtractFromDoublePortable)
 )
 
 func selectFunction[Function any](avx512, avx2, portable Function) Function {
@@ -82,9 +86,22 @@ func AddAndSubtract(sum, difference, a, b *Element) { addAndSubtractLanes(sum, d
 // Multiply sets z = a * b.
 func (z *Element) Multiply(a, b *Element) { multiplyLanes(z, a, b, a, b) }
 
-// AddAndSubtractProduct sets sum = c + a*b and difference = c - a*b. Neither may alias c.
-func AddAndSubtractProduct(sum, difference, c, a, b *Element) {
-	addAndSubtractProductLanes(sum, difference, c, a, b, a, b)
+// The next three functions take a sign s, which is -1 in the lanes of isNegative and 1 in the others.
+// They let a point addition negate its operand without a pass over memory.
+
+// AddAndSubtractSigned sets sum = a + s*b and difference = a - s*b. sum must not alias a or b.
+func AddAndSubtractSigned(sum, difference, a, b *Element, isNegative Mask) {
+	addAndSubtractSignedLanes(sum, difference, a, b, isNegative)
+}
+
+// AddAndSubtractProduct sets sum = c + a*b and difference = s * (c - a*b). Neither may alias c.
+func AddAndSubtractProduct(sum, difference, c, a, b *Element, isNegative Mask) {
+	addAndSubtractProductLanes(sum, difference, c, a, b, a, b, isNegative)
+}
+
+// AddAndSubtractFromDouble sets sum = 2c + s*a*b and difference = 2c - s*a*b. Neither may alias c.
+func AddAndSubtractFromDouble(sum, difference, c, a, b *Element, isNegative Mask) {
+	addAndSubtractFromDoubleLanes(sum, difference, c, a, b, a, b, isNegative)
 }
 
 // Square sets z = a * a.
@@ -95,16 +112,6 @@ func (z *Element) Select(a, b *Element, condition Mask) { selectLanes(z, a, b, c
 
 // NegateIf sets z to -a in the lanes of condition, and to a in the others.
 func (z *Element) NegateIf(a *Element, condition Mask) { negateIfLanes(z, a, condition) }
-
-// SwapAndNegateIf sets z to (a[1], a[0], -a[2]) in the lanes of condition, and to a in
-// the others. z must not alias a.
-func SwapAndNegateIf(z, a *[3]Element, condition Mask) { swapAndNegateIfLanes(z, a, condition) }
-
-func swapAndNegateIfGeneric(z, a *[3]Element, condition Mask) {
-	z[0].Select(&a[1], &a[0], condition)
-	z[1].Select(&a[0], &a[1], condition)
-	z[2].NegateIf(&a[2], condition)
-}
 
 // CopyLane sets one lane of z to lane sourceLane of source.
 func (z *Element) CopyLane(lane int, source *Element, sourceLane int) {

@@ -61,7 +61,12 @@ func TestArithmetic(t *testing.T) {
 		}
 		getSum := func(i int) *big.Int { return new(big.Int).Add(x[i], y[i]) }
 		getDifference := func(i int) *big.Int { return new(big.Int).Sub(x[i], y[i]) }
-		var sum Element
+		// combineWithProduct returns factor*y + productFactor*x*y.
+		combineWithProduct := func(i int, factor, productFactor int64) *big.Int {
+			result := new(big.Int).Mul(x[i], big.NewInt(productFactor))
+			return result.Mul(result.Add(result, big.NewInt(factor)), y[i])
+		}
+		var sum, signedSum Element
 		for _, test := range []struct {
 			name        string
 			run         func(z, a *Element)
@@ -71,10 +76,16 @@ func TestArithmetic(t *testing.T) {
 			{"Subtract", func(z, a *Element) { z.Subtract(a, &b) }, getDifference},
 			{"AddAndSubtract", func(z, a *Element) { AddAndSubtract(&sum, z, a, &b) }, getDifference},
 			{"Multiply", func(z, a *Element) { z.Multiply(a, &b) }, func(i int) *big.Int { return new(big.Int).Mul(x[i], y[i]) }},
-			{"AddAndSubtractProduct, sum", func(z, a *Element) { AddAndSubtractProduct(z, new(Element), &b, a, &b) },
-				func(i int) *big.Int { return new(big.Int).Add(y[i], new(big.Int).Mul(x[i], y[i])) }},
-			{"AddAndSubtractProduct, difference", func(z, a *Element) { AddAndSubtractProduct(new(Element), z, &b, a, &b) },
-				func(i int) *big.Int { return new(big.Int).Sub(y[i], new(big.Int).Mul(x[i], y[i])) }},
+			{"AddAndSubtractSigned", func(z, a *Element) { AddAndSubtractSigned(&signedSum, z, a, &b, condition) },
+				func(i int) *big.Int { return choose(i, getSum(i), getDifference(i)) }},
+			{"AddAndSubtractProduct, sum", func(z, a *Element) { AddAndSubtractProduct(z, new(Element), &b, a, &b, condition) },
+				func(i int) *big.Int { return combineWithProduct(i, 1, 1) }},
+			{"AddAndSubtractProduct, difference", func(z, a *Element) { AddAndSubtractProduct(new(Element), z, &b, a, &b, condition) },
+				func(i int) *big.Int { return choose(i, combineWithProduct(i, -1, 1), combineWithProduct(i, 1, -1)) }},
+			{"AddAndSubtractFromDouble, sum", func(z, a *Element) { AddAndSubtractFromDouble(z, new(Element), &b, a, &b, condition) },
+				func(i int) *big.Int { return choose(i, combineWithProduct(i, 2, -1), combineWithProduct(i, 2, 1)) }},
+			{"AddAndSubtractFromDouble, difference", func(z, a *Element) { AddAndSubtractFromDouble(new(Element), z, &b, a, &b, condition) },
+				func(i int) *big.Int { return choose(i, combineWithProduct(i, 2, 1), combineWithProduct(i, 2, -1)) }},
 			{"Square", (*Element).Square, func(i int) *big.Int { return new(big.Int).Mul(x[i], x[i]) }},
 			{"Select", func(z, a *Element) { z.Select(a, &b, condition) }, func(i int) *big.Int { return choose(i, x[i], y[i]) }},
 			{"NegateIf", func(z, a *Element) { z.NegateIf(a, condition) }, func(i int) *big.Int { return choose(i, new(big.Int).Neg(x[i]), x[i]) }},
@@ -87,12 +98,7 @@ func TestArithmetic(t *testing.T) {
 			checkLanes(t, test.name+" with aliasing", &z, test.getExpected)
 		}
 		checkLanes(t, "AddAndSubtract", &sum, getSum)
-
-		var swapped [3]Element
-		SwapAndNegateIf(&swapped, &[3]Element{a, b, sum}, condition)
-		checkLanes(t, "SwapAndNegateIf, z[0]", &swapped[0], func(i int) *big.Int { return choose(i, y[i], x[i]) })
-		checkLanes(t, "SwapAndNegateIf, z[1]", &swapped[1], func(i int) *big.Int { return choose(i, x[i], y[i]) })
-		checkLanes(t, "SwapAndNegateIf, z[2]", &swapped[2], func(i int) *big.Int { return choose(i, new(big.Int).Neg(getSum(i)), getSum(i)) })
+		checkLanes(t, "AddAndSubtractSigned", &signedSum, func(i int) *big.Int { return choose(i, getDifference(i), getSum(i)) })
 	}
 }
 

@@ -56,9 +56,29 @@ func multiplyPortable(z, a, b, _, _ *Element) {
 	}
 }
 
-func addAndSubtractProductPortable(sum, difference, c, a, b, _, _ *Element) {
+func addAndSubtractSignedPortable(sum, difference, a, b *Element, isNegative Mask) {
+	addAndSubtractPortable(sum, difference, a, b)
+	for lane := range LaneCount {
+		asLanes(sum)[lane].Swap(&asLanes(difference)[lane], int(isNegative>>lane&1))
+	}
+}
+
+func addAndSubtractProductPortable(sum, difference, c, a, b, _, _ *Element, isNegative Mask) {
+	for lane := range LaneCount {
+		var product library.Element
+		product.Multiply(&asLanes(a)[lane], &asLanes(b)[lane])
+		minuend := asLanes(c)[lane]
+		asLanes(sum)[lane].Add(&minuend, &product)
+		minuend.Swap(&product, int(isNegative>>lane&1))
+		asLanes(difference)[lane].Subtract(&minuend, &product)
+	}
+}
+
+func addAndSubtractFromDoublePortable(sum, difference, c, a, b, _, _ *Element, isNegative Mask) {
+	var double Element
+	addPortable(&double, c, c)
 	multiplyPortable(difference, a, b, a, b)
-	addAndSubtractPortable(sum, difference, c, difference)
+	addAndSubtractSignedPortable(sum, difference, &double, difference, isNegative)
 }
 
 func squarePortable(z, a, _ *Element) {

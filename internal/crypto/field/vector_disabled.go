@@ -16,6 +16,10 @@ var (
 	clearVectorState func()
 	copyLaneVector   func(z *Element, lane int, source *Element, sourceLane int)
 
+	addAndSubtractSignedAVX512, addAndSubtractSignedAVX2 func(sum, difference, a, b *Element, isNegative Mask)
+	addAndSubtractProductAVX512, addAndSubtractProductAVX2,
+	addAndSubtractFromDoubleAVX512, addAndSubtractFromDoubleAVX2 func(_, _, _, _, _, _, _ *Element, isNegative Mask)
+
 	isNegativeAVX512   func(z *Element) Mask
 	compareWordsAVX512 func(a, b *Words) Mask
 
@@ -23,11 +27,9 @@ var (
 	addAVX512, addAVX2, subtractAVX512, subtractAVX2           func(z, a, b *Element)
 	addAndSubtractAVX512, addAndSubtractAVX2                   func(sum, difference, a, b *Element)
 	multiplyAVX512, multiplyAVX2                               func(z, a, b, aAlias, bAlias *Element)
-	addAndSubtractProductAVX512, addAndSubtractProductAVX2     func(sum, difference, c, a, b, aAlias, bAlias *Element)
 	squareAVX512, squareAVX2                                   func(z, a, aAlias *Element)
 	selectAVX512, selectAVX2                                   func(z, a, b *Element, condition Mask)
 	negateIfAVX512, negateIfAVX2                               func(z, a *Element, condition Mask)
-	swapAndNegateIfAVX512                                      func(z, a *[3]Element, condition Mask)
 	permuteAVX512, permuteAVX2                                 func(z, a, b []Element, sources *Permutation)
 	gatherAVX512, gatherAVX2, scatterAVX512, scatterAVX2       func(t *Table, record []Element, indices *Indices)
 )

@@ -163,9 +163,14 @@ func checkLimbArithmetic(t *testing.T, drawLimbs func(*rand.Rand, int64) (Elemen
 		checkLanes(t, "GetWords", &a, func(lane int) *big.Int { return x[lane] })
 		z.Multiply(&a, &b)
 		checkResult("Multiply", &z, 1, (*big.Int).Mul, x, y)
-		AddAndSubtractProduct(&z, &difference, One, &a, &b)
+		AddAndSubtractProduct(&z, &difference, One, &a, &b, 0)
 		checkResult("1 + product", &z, 2, func(z, x, y *big.Int) *big.Int { return z.Add(big.NewInt(1), z.Mul(x, y)) }, x, y)
 		checkResult("1 - product", &difference, 2, func(z, x, y *big.Int) *big.Int { return z.Sub(big.NewInt(1), z.Mul(x, y)) }, x, y)
+		if magnitude < MaxMagnitude/2 {
+			AddAndSubtractFromDouble(&z, &difference, &a, &a, &b, AllLanes)
+			checkResult("2a - product", &z, 2*magnitude+1, func(z, x, y *big.Int) *big.Int { return z.Mul(z.Sub(big.NewInt(2), y), x) }, x, y)
+			checkResult("2a + product", &difference, 2*magnitude+1, func(z, x, y *big.Int) *big.Int { return z.Mul(z.Add(big.NewInt(2), y), x) }, x, y)
+		}
 		if magnitude*magnitude <= MaxMagnitude {
 			z.Square(&a)
 			checkResult("Square", &z, 1, (*big.Int).Mul, x, x)

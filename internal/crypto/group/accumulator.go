@@ -119,8 +119,8 @@ func (w *workspace) transposeColumns(rows []affineAddend, m *Matrix, firstRow, f
 	w.records.Resize(laneCount*laneCount, affineElementCount)
 	for column := range laneCount {
 		indices := listSpacedIndices(column, laneCount)
-		w.signed.setPack(w.getRows(m, firstRow, firstColumn+column))
-		w.records.Scatter(w.signed.asRecord(), &indices)
+		w.affineOperand.setPack(w.getRows(m, firstRow, firstColumn+column))
+		w.records.Scatter(w.affineOperand.asRecord(), &indices)
 	}
 	for row := range laneCount {
 		indices := listSpacedIndices(row*laneCount, 1)

@@ -3,6 +3,8 @@ package group
 import (
 	"math/big"
 	"slices"
+
+	"petrel.example/petrel/internal/crypto/field"
 )
 
 // combinationStep adds or subtracts an odd multiple of a term, and then doubles the
@@ -83,10 +85,9 @@ func (m *Matrix) VarTimeCombine(coefficients []*big.Int, terms []*Matrix) {
 		*sum = *identity
 		for _, step := range steps {
 			if multiple := &multiples[step.multiple]; isAffine[step.multiple] {
-				w.varTimeStartAffineAddition(sum, &multiple.affineAddend, step.signBit)
+				w.startAffineAddition(sum, &sum.z, &multiple.affineAddend, -field.Mask(step.signBit))
 			} else {
-				w.d.Multiply(&sum.z, &multiple.twiceZ)
-				w.varTimeStartAddition(sum, &multiple.affineAddend, step.signBit)
+				w.startAddition(sum, multiple, -field.Mask(step.signBit))
 			}
 			if step.doublingCount == 0 {
 				w.storeExtended(sum)
@@ -105,7 +106,7 @@ func (w *workspace) setOddMultiples(multiples []addend, p *pack) {
 		w.doublePack(&w.first, p, 1)
 	}
 	for i := 1; i < len(multiples); i++ {
-		w.addUnsigned(&w.second, &w.first, &multiples[i-1])
+		w.addSigned(&w.second, &w.first, &multiples[i-1], 0)
 		multiples[i].setPack(&w.second)
 	}
 }

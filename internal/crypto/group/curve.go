@@ -30,7 +30,7 @@ type affineAddend struct {
 // addend is the second operand of an addition.
 type addend struct {
 	affineAddend
-	twiceZ field.Element // [2]
+	z field.Element
 }
 
 const (
@@ -76,77 +76,43 @@ func (q *affineAddend) setPack(p *pack) {
 
 func (q *addend) setPack(p *pack) {
 	q.affineAddend.setPack(p)
-	q.twiceZ.Add(&p.z, &p.z)
-}
-
-// negateIf sets q to -source in the lanes of condition, and to source in the
-// others. q must not alias source.
-func (q *affineAddend) negateIf(source *affineAddend, condition field.Mask) {
-	field.SwapAndNegateIf((*[affineElementCount]field.Element)(unsafe.Pointer(q)), (*[affineElementCount]field.Element)(unsafe.Pointer(source)), condition)
+	q.z = p.z
 }
 
 // addAffine is addSigned for an affine q, with seven multiplications.
 func (w *workspace) addAffine(r, p *pack, q *affineAddend, isNegative field.Mask) {
-	w.signed.negateIf(q, isNegative)
-	w.d.Add(&p.z, &p.z) // [2]
-	w.finishAddition(r, p, &w.signed)
+	w.startAffineAddition(p, &p.z, q, isNegative)
+	w.storeExtended(r)
 }
 
 // addSigned sets r = p - q in the lanes of isNegative, and r = p + q in the
 // others, with eight multiplications.
 func (w *workspace) addSigned(r, p *pack, q *addend, isNegative field.Mask) {
-	w.startSignedAddition(p, q, isNegative)
+	w.startAddition(p, q, isNegative)
 	w.storeExtended(r)
-}
-
-// startSignedAddition is startAddition for the operands of addSigned.
-func (w *workspace) startSignedAddition(p *pack, q *addend, isNegative field.Mask) {
-	w.d.Multiply(&p.z, &q.twiceZ)
-	w.signed.negateIf(&q.affineAddend, isNegative)
-	w.startAddition(p, &w.signed.sum, &w.signed.difference, &w.signed.product, &w.g, &w.f)
-}
-
-// addUnsigned sets r = p + q with eight multiplications.
-func (w *workspace) addUnsigned(r, p *pack, q *addend) {
-	w.d.Multiply(&p.z, &q.twiceZ)
-	w.finishAddition(r, p, &q.affineAddend)
 }
 
 // addPacks sets r = p + q with nine multiplications.
 func (w *workspace) addPacks(r, p, q *pack) {
 	w.d.Multiply(&p.z, &q.z)
-	w.signed.setPack(q)
-	w.d.Add(&w.d, &w.d) // [2]
-	w.finishAddition(r, p, &w.signed)
-}
-
-// varTimeStartAffineAddition is startAddition for p + q if signBit is 0, and for p - q if
-// it is 1. It is faster than negating q, because signBit indexes memory.
-func (w *workspace) varTimeStartAffineAddition(p *pack, q *affineAddend, signBit uint32) {
-	w.d.Add(&p.z, &p.z) // [2]
-	w.varTimeStartAddition(p, q, signBit)
-}
-
-// varTimeStartAddition is varTimeStartAffineAddition for any q, given w.d = 2 * p.z * q.z.
-func (w *workspace) varTimeStartAddition(p *pack, q *affineAddend, signBit uint32) {
-	// Negating q swaps its sum and difference, and negates c, which swaps f and g.
-	factors, outputs := [2]*field.Element{&q.sum, &q.difference}, [2]*field.Element{&w.g, &w.f}
-	w.startAddition(p, factors[signBit], factors[1-signBit], &q.product, outputs[signBit], outputs[1-signBit])
-}
-
-// finishAddition sets r = p + q, given w.d = 2 * p.z * q.z.
-func (w *workspace) finishAddition(r, p *pack, q *affineAddend) {
-	w.startAddition(p, &q.sum, &q.difference, &q.product, &w.g, &w.f)
+	w.affineOperand.setPack(q)
+	w.startAffineAddition(p, &w.d, &w.affineOperand, 0)
 	w.storeExtended(r)
 }
 
-// startAddition sets w.e, w.f, w.g and w.h so that the sum of p and an addend with the given
-// fields is (e/g, h/f). With c = p.t * product, dPlusC and dMinusC are w.g and w.f, in either order.
-func (w *workspace) startAddition(p *pack, sum, difference, product, dPlusC, dMinusC *field.Element) {
-	field.AddAndSubtract(&w.b, &w.a, &p.y, &p.x)                      // [2], [2]
-	field.AddAndSubtractProduct(dPlusC, dMinusC, &w.d, &p.t, product) // [3], [3]
-	w.b.Multiply(&w.b, sum)
-	field.AddAndSubtractProduct(&w.h, &w.e, &w.b, &w.a, difference) // [2], [2]
+// startAddition sets w.e, w.f, w.g and w.h so that the result of addSigned is (e/g, h/f).
+func (w *workspace) startAddition(p *pack, q *addend, isNegative field.Mask) {
+	w.d.Multiply(&p.z, &q.z)
+	w.startAffineAddition(p, &w.d, &q.affineAddend, isNegative)
+}
+
+// startAffineAddition is startAddition, given zProduct = p.z * q.z. It computes p - q as -(-p + q):
+// negating p negates its x and t, and negating the result negates e.
+func (w *workspace) startAffineAddition(p *pack, zProduct *field.Element, q *affineAddend, isNegative field.Mask) {
+	field.AddAndSubtractSigned(&w.b, &w.a, &p.y, &p.x, isNegative)                     // [2], [2]
+	field.AddAndSubtractFromDouble(&w.g, &w.f, zProduct, &p.t, &q.product, isNegative) // [3], [3]
+	w.b.Multiply(&w.b, &q.sum)
+	field.AddAndSubtractProduct(&w.h, &w.e, &w.b, &w.a, &q.difference, isNegative) // [2], [2]
 }
 
 // storeProjective sets r = (w.e/w.g, w.h/w.f), except for r.t, which a doubling does not read.

@@ -63,8 +63,8 @@ func (t *BaseTable) storeMultiples(w *workspace, powers []pack, firstWindow int)
 	w.normalizePacks(multiples, multiples)
 	for i := range multiples {
 		indices := t.layout.listRecords(firstWindow+i/digitCount*laneCount, i%digitCount)
-		w.signed.setPack(&multiples[i])
-		t.multiples.Scatter(w.signed.asRecord(), &indices)
+		w.affineOperand.setPack(&multiples[i])
+		t.multiples.Scatter(w.affineOperand.asRecord(), &indices)
 	}
 }
 

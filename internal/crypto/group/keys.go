@@ -120,7 +120,7 @@ func (w *workspace) buildCombs(combs []comb, p *pack, entries []pack) {
 		}
 		for tooth := range teeth {
 			for index := range 1 << tooth {
-				w.addUnsigned(&entries[index|1<<tooth], &entries[index], &doubledTeeth[tooth])
+				w.addSigned(&entries[index|1<<tooth], &entries[index], &doubledTeeth[tooth], 0)
 			}
 		}
 		for half := range combs[c] {
@@ -188,7 +188,7 @@ func (w *workspace) sumCombEntries(products []pack, loadEntry func(index, c, off
 	for offset := toothSpacing - 1; offset >= 0; offset-- {
 		for c := range combCount {
 			for i := range products {
-				w.startSignedAddition(&products[i], &w.operand, loadEntry(i, c, offset))
+				w.startAddition(&products[i], &w.operand, loadEntry(i, c, offset))
 				if c < combCount-1 || offset == 0 {
 					w.storeExtended(&products[i])
 				} else {

@@ -66,8 +66,7 @@ func (w *workspace) sumWithColumnLanes(rows []affineAddend, scalars []Scalar, sc
 				buckets[absolute].varTimeSetAddend(&rows[row], signBit)
 				isEmpty[absolute] = false
 			} else {
-				w.varTimeStartAffineAddition(&buckets[absolute], &rows[row], signBit)
-				w.storeExtended(&buckets[absolute])
+				w.addAffine(&buckets[absolute], &buckets[absolute], &rows[row], -field.Mask(signBit))
 			}
 		}
 		w.sumBuckets(&windowSums[window], maxDigit, func(digit int) *pack {
@@ -157,9 +156,9 @@ func (w *workspace) sumBuckets(sum *pack, maxDigit int, getBucket func(digit int
 	*sum = *identity
 	w.operand.setPack(sum)
 	for digit := maxDigit; digit > 0; digit-- {
-		w.addUnsigned(suffixSum, getBucket(digit), &w.operand)
+		w.addSigned(suffixSum, getBucket(digit), &w.operand, 0)
 		w.operand.setPack(suffixSum)
-		w.addUnsigned(sum, sum, &w.operand)
+		w.addSigned(sum, sum, &w.operand, 0)
 	}
 	return suffixSum
 }

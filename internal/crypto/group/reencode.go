@@ -45,7 +45,7 @@ func (w *workspace) setJacobiFromEncodings(p *jacobiPack, encodings *field.Words
 	p.g.Multiply(&p.g, inverseSqrtAMinusD)
 	s.Square(s)
 	p.e.Multiply(&p.g, x)
-	field.AddAndSubtractProduct(&p.f, &p.h, scale, scale, s) // x*(1 + s^2) [2], x*(1 - s^2) [2]
+	field.AddAndSubtractProduct(&p.f, &p.h, scale, scale, s, 0) // x*(1 + s^2) [2], x*(1 - s^2) [2]
 	p.g.Select(field.One, &p.g, isIdentity)
 }
 

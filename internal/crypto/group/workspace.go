@@ -29,7 +29,7 @@ type workspace struct {
 // registers is a separate allocation without pointers, so that it is aligned.
 type registers struct {
 	a, b, c, d, e, f, g, h field.Element
-	signed                 affineAddend
+	affineOperand          affineAddend
 	operand                addend
 	first, second          pack
 	roots                  [field.ChainCount]field.Element

@@ -9,6 +9,9 @@ import (
 // maxChainWeight is the number of limb products that one accumulator can take.
 const maxChainWeight = 3
 
+// halfCount is the number of vectors in one limb of an element.
+const halfCount = 2
+
 // listColumnTerms returns the terms of one column of the unreduced product.
 func listColumnTerms(column int, isSquare bool) (terms []term) {
 	for left := max(0, column-limbCount+1); left <= min(column, limbCount-1); left++ {
@@ -123,20 +126,29 @@ func (g *generator) emitAVX2Product(isSquare bool) {
 	g.emitLine("}")
 }
 
-// emitAVX2Sums emits a function that sets each result to a.Add(b) or a.Sub(b).
-func (g *generator) emitAVX2Sums(name string, results, methods []string) {
-	g.startHalfFunction(name, 0, append(results, "a", "b")...)
+// emitAVX2Sums emits the body of a half function. Each of sums is a result, followed by the expression for its limb #.
+func (g *generator) emitAVX2Sums(sums ...string) {
 	g.loadConstant("unit")
-	for index, result := range results {
+	for pair := range slices.Chunk(sums, 2) {
 		g.emitLine("{")
 		for i := range limbCount {
-			g.emitLine("s%d := a[%d].%s(b[%[2]d])", i, 2*i, methods[index])
+			g.emitLine("s%d := %s", i, strings.ReplaceAll(pair[1], "#", fmt.Sprint(halfCount*i)))
 		}
 		g.emitRepeated(limbCount, "c#, r# := roundToInteger(s#), s#.Sub(roundToInteger(s#))")
-		g.emitCarries(result)
+		g.emitCarries(pair[0])
 		g.emitLine("}")
 	}
 	g.emitLine("}")
+}
+
+// emitAVX2SignedSums is emitAVX2Sums for a whole function, whose expressions may use the sign bits of a Mask.
+func (g *generator) emitAVX2SignedSums(name, sum, difference string) {
+	g.isDefined = map[string]bool{}
+	g.emitLine("\nfunc %sAVX2(sum, difference, a, b *Element, isNegative Mask) {", name)
+	g.emitLine("signs0, signs1 := expandSigns(isNegative)")
+	g.emitRepeated(halfCount, name+"HalfAVX2(getHalf(sum, #), getHalf(difference, #), getHalf(a, #), getHalf(b, #), signs#)")
+	g.emitLine("}\n\nfunc %sHalfAVX2(sum, difference, a, b *halfLimbs, signs uint64x4) {\nk := avx2Constants", name)
+	g.emitAVX2Sums("sum", sum, "difference", difference)
 }
 
 // emitAVX2Transposition emits the body of a Gather or Scatter for records of count limbs.
@@ -169,8 +181,15 @@ func (g *generator) emitAVX2() {
 	g.emitAVX2Product(false)
 	g.startHalfFunction("square", 1, "z", "a")
 	g.emitAVX2Product(true)
-	g.emitAVX2Sums("add", []string{"z"}, []string{"Add"})
-	g.emitAVX2Sums("subtract", []string{"z"}, []string{"Sub"})
-	g.emitAVX2Sums("addAndSubtract", []string{"sum", "difference"}, []string{"Add", "Sub"})
+	const sum, difference, signedB = "a[#].Add(b[#])", "a[#].Sub(b[#])", "(flipSigns(b[#], signs))"
+	g.startHalfFunction("add", 0, "z", "a", "b")
+	g.emitAVX2Sums("z", sum)
+	g.startHalfFunction("subtract", 0, "z", "a", "b")
+	g.emitAVX2Sums("z", difference)
+	g.startHalfFunction("addAndSubtract", 0, "sum", "difference", "a", "b")
+	g.emitAVX2Sums("sum", sum, "difference", difference)
+	g.emitAVX2SignedSums("addAndSubtractSigned", "a[#].Add"+signedB, "a[#].Sub"+signedB)
+	g.emitAVX2SignedSums("doubleAndAddAndSubtract", "a[#].Add(a[#]).Add"+signedB, "a[#].Add(a[#]).Sub"+signedB)
+	g.emitAVX2SignedSums("addAndSubtractAndNegate", sum, "flipSigns("+difference+", signs)")
 	g.emitTranspositions("AVX2", g.emitAVX2Transposition)
 }

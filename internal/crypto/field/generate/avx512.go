@@ -156,16 +156,14 @@ func (g *generator) emitAVX512LimbwiseFunctions() {
 	)
 	g.emitLimbwise("addAVX512(z, a, b *Element)", "", "asAVX512Limbs(z)[#] = asAVX512Limbs(a)[#].Add(asAVX512Limbs(b)[#])")
 	g.emitLimbwise("subtractAVX512(z, a, b *Element)", "", "asAVX512Limbs(z)[#] = asAVX512Limbs(a)[#].Sub(asAVX512Limbs(b)[#])")
-	g.emitLimbwise("addAndSubtractAVX512(sum, difference, a, b *Element)", declareOperands,
-		loadOperands+"asAVX512Limbs(sum)[#] = x.Add(y)\nasAVX512Limbs(difference)[#] = x.Sub(y)")
+	const storeBoth = "asAVX512Limbs(sum)[#] = x.Add(y)\nasAVX512Limbs(difference)[#] = x.Sub(y)"
+	g.emitLimbwise("addAndSubtractAVX512(sum, difference, a, b *Element)", declareOperands, loadOperands+storeBoth)
+	g.emitLimbwise("addAndSubtractSignedAVX512(sum, difference, a, b *Element, condition Mask)", declareOperands+loadMask,
+		loadOperands+"y = int64x8{}.Sub(y).Merge(y, mask)\n"+storeBoth)
 	g.emitLimbwise("selectAVX512(z, a, b *Element, condition Mask)", loadMask,
 		"asAVX512Limbs(z)[#] = asAVX512Limbs(a)[#].Merge(asAVX512Limbs(b)[#], mask)")
 	g.emitLimbwise("negateIfAVX512(z, a *Element, condition Mask)", loadMask+".ToInt64x8()",
 		"asAVX512Limbs(z)[#] = asAVX512Limbs(a)[#].Xor(mask).Sub(mask)")
-	g.emitLimbwise("swapAndNegateIfAVX512(z, a *[3]Element, condition Mask)", loadMask+"\nvar x, y, zero int64x8",
-		"x, y = asAVX512Limbs(&a[0])[#], asAVX512Limbs(&a[1])[#]\n"+
-			"asAVX512Limbs(&z[0])[#] = y.Merge(x, mask)\nasAVX512Limbs(&z[1])[#] = x.Merge(y, mask)\n"+
-			"x = asAVX512Limbs(&a[2])[#]\nasAVX512Limbs(&z[2])[#] = zero.Sub(x).Merge(x, mask)")
 
 	g.emitLine("\nfunc permuteAVX512(results, firsts, seconds []Element, sources *Permutation) {")
 	g.emitLine("indices := *(*archsimd.Uint64x8)(unsafe.Pointer(sources))")
@@ -248,8 +246,16 @@ func (g *generator) emitAVX512() {
 	g.emitLine("import (\n\"simd/archsimd\"\n\"unsafe\"\n)")
 	const store = "asAVX512Limbs(z)[#] = r"
 	g.emitAVX512Product("multiplyAVX512(z, a, b, aAlias, bAlias *Element)", false, store)
-	g.emitAVX512Product("addAndSubtractProductAVX512(sum, difference, c, a, b, aAlias, bAlias *Element)", false,
-		"c# := asAVX512Limbs(c)[#]\nasAVX512Limbs(sum)[#] = c#.Add(r)\nasAVX512Limbs(difference)[#] = c#.Sub(r)")
+	const (
+		fusedParameters = "(sum, difference, c, a, b, aAlias, bAlias *Element, isNegative Mask)"
+		isNegative      = "archsimd.Mask64x8FromBits(uint8(isNegative))"
+	)
+	g.emitAVX512Product("addAndSubtractProductAVX512"+fusedParameters, false,
+		"c# := asAVX512Limbs(c)[#]\nasAVX512Limbs(sum)[#] = c#.Add(r)\n"+
+			"asAVX512Limbs(difference)[#] = r.Sub(c#).Merge(c#.Sub(r), "+isNegative+")")
+	g.emitAVX512Product("addAndSubtractFromDoubleAVX512"+fusedParameters, false,
+		"c# := asAVX512Limbs(c)[#]\nc#, r = c#.Add(c#), int64x8{}.Sub(r).Merge(r, "+isNegative+")\n"+
+			"asAVX512Limbs(sum)[#] = c#.Add(r)\nasAVX512Limbs(difference)[#] = c#.Sub(r)")
 	g.emitAVX512Product("squareAVX512(z, a, aAlias *Element)", true, store)
 	g.emitAVX512LimbwiseFunctions()
 	g.emitTranspositions("AVX512", g.emitAVX512TranspositionCall)
