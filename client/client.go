@@ -49,6 +49,9 @@ type Options struct {
 	// FollowOutputs look for a transcript before they ask the operators. For a network
 	// that has ended, it also replaces operators that fail. It can be a predecessor's mirror.
 	Mirror string
+	// VerifierPool, if set, divides the proofs of each round among its workers, for GetVerifiedOutputs,
+	// ScanVerifiedRound and FollowOutputs. OnRetry hears of each round that is verified without one of them.
+	VerifierPool *transcript.Pool
 	// SignaturesOnly makes GetVerifiedOutputs and FollowOutputs trust a header's
 	// signatures and skip the transcript, which is nearly all of their traffic and
 	// CPU time. It is off because a quorum of stolen identity keys could then invent
@@ -131,7 +134,7 @@ func addClient(clients *sync.Map, tracker *handover.Tracker, options Options) *C
 		roster:      tracker.Roster,
 		reader:      published.NewReader(tracker),
 		searcher:    search.New(tracker),
-		transcripts: transcript.NewFetcher(tracker),
+		transcripts: transcript.NewFetcher(tracker, options.VerifierPool),
 		submitter:   newSubmitter(tracker.View, tracker.Roster),
 		clients:     clients,
 	})

@@ -62,8 +62,12 @@ func checkHash(name string, file *io.SectionReader, expected protocol.Hash) erro
 	if err != nil {
 		return fmt.Errorf("%s: %w", name, err)
 	}
+	return compareHashes(name, actual, expected)
+}
+
+func compareHashes(name string, actual, expected protocol.Hash) error {
 	if actual != expected {
-		return fmt.Errorf("%w: %s has content hash %x, expected %s", errFileContent, name, actual, expected)
+		return fmt.Errorf("%w: %s has content hash %s, expected %s", errFileContent, name, actual, expected)
 	}
 	return nil
 }

@@ -22,9 +22,8 @@ func (c *transcriptCheck) checkCascadeV1(ctx context.Context) error {
 	} else if err != nil {
 		return err
 	}
-	decrypted := newMultisetHash()
-	decrypted.addPayloads(payloads)
-	return c.checkOutputs(ctx, decrypted)
+	c.decrypted.addPayloads(payloads)
+	return nil
 }
 
 func (c *transcriptCheck) locateViolation(violation *format1.Violation) Location {

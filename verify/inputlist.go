@@ -11,6 +11,8 @@ import (
 	"petrel.example/petrel/internal/crypto/batch"
 	"petrel.example/petrel/internal/crypto/contenthash"
 	"petrel.example/petrel/internal/crypto/elgamal"
+	"petrel.example/petrel/internal/crypto/partition"
+	"petrel.example/petrel/internal/platform/extent"
 	"petrel.example/petrel/internal/platform/parallel"
 	"petrel.example/petrel/protocol"
 )
@@ -90,24 +92,35 @@ func (l *inputList) loadBlock(block *transposedBlock, firstRow int) error {
 	return nil
 }
 
-// computeHash returns the content hash of the list. It hashes the chunks in the order
+// computeHash returns the content hash of the list in every range. It hashes the chunks in the order
 // of their first rows, because file order would read a large file once for each column.
-func (l *inputList) computeHash(ctx context.Context) (protocol.Hash, error) {
-	size := getListSize(l.rowCount)
-	chunks := make([]int, contenthash.CountChunks(size))
-	for i := range chunks {
-		chunks[i] = i
+func (l *inputList) computeHash(ctx context.Context, part partition.Part) (protocol.Hash, error) {
+	content := partition.Content{Size: getListSize(l.rowCount), Reader: l}
+	for index := range part.CountRanges() {
+		content.Extents = append(content.Extents, part.LocateColumns(index, elgamal.ColumnCount, elgamal.PointSize))
+	}
+	hashes := make([][sha256.Size]byte, contenthash.CountChunks(content.Size))
+	var chunks []int // Those that lie in this range.
+	for chunk := range hashes {
+		offset, length := contenthash.LocateChunk(content.Size, chunk)
+		if content.Extents[part.Index].Contains(extent.Extent{Start: offset, End: offset + int64(length)}) {
+			chunks = append(chunks, chunk)
+		}
 	}
 	getColumnOffset := func(chunk int) int64 { return int64(chunk) * contenthash.ChunkSize % getColumnSize(l.rowCount) }
 	slices.SortFunc(chunks, func(a, b int) int { return cmp.Compare(getColumnOffset(a), getColumnOffset(b)) })
 
-	chunkHashes, buffers := make([]byte, len(chunks)*sha256.Size), make([]batch.Buffer, parallel.CountWorkers(len(chunks)))
+	buffers := make([]batch.Buffer, parallel.CountWorkers(len(chunks)))
 	err := parallel.For(ctx, len(chunks), func(worker, index int) error {
-		offset, length := contenthash.LocateChunk(size, chunks[index])
+		offset, length := contenthash.LocateChunk(content.Size, chunks[index])
 		data, err := buffers[worker].Read(l, offset, length)
-		hash := sha256.Sum256(data)
-		copy(chunkHashes[chunks[index]*sha256.Size:], hash[:])
+		hashes[chunks[index]] = sha256.Sum256(data)
 		return err
 	})
-	return contenthash.CombineChunks(size, chunkHashes), err
+	if err != nil {
+		return protocol.Hash{}, err
+	}
+	content.HashChunk = func(chunk int) ([sha256.Size]byte, error) { return hashes[chunk], nil }
+	chunkHashes, err := part.HashChunks(ctx, "first-list", content)
+	return contenthash.CombineChunks(content.Size, chunkHashes), err
 }

@@ -1,13 +1,11 @@
 package verify
 
 import (
-	"bufio"
 	"context"
 	"errors"
 	"io"
 	"sync"
 
-	"petrel.example/petrel/internal/crypto/contenthash"
 	"petrel.example/petrel/internal/roundrecord"
 	"petrel.example/petrel/protocol"
 )
@@ -38,57 +36,31 @@ func (c *transcriptCheck) checkPreviousDecision() error {
 	return nil
 }
 
-// checkInputSet recomputes the input set from the decisions.
-func (c *transcriptCheck) checkInputSet() error {
-	if err := c.checkPreviousDecision(); err != nil {
-		return err
-	}
-	candidates, err := c.readDecidedIDs()
-	if err != nil {
-		return err
-	}
-	previous, err := c.readPreviousInputs()
-	if err != nil {
-		return err
-	}
+// checkBatches checks that the batches file holds exactly the candidate tips and
+// their ancestors. It returns their headers in order, and a sample of their IDs.
+func (c *transcriptCheck) checkBatches() (batches []protocol.BatchHeader, samples []protocol.SubmissionID, err error) {
 	location := c.locateStage(StageInputs)
-	inputs := roundrecord.SelectInputSet(c.configuration, c.header.Round, candidates, previous)
-	encoded := roundrecord.EncodeIDs(inputs)
-	switch {
-	case len(inputs) != c.header.InputCount:
-		return location.newFailure(ClassInputSet, "the header has %d inputs, the decision gives %d", c.header.InputCount, len(inputs))
-	case roundrecord.ComputeRoot(encoded, protocol.SubmissionIDSize) != c.header.InputRoot:
-		return location.newFailure(ClassInputSet, "the header's input root is not that of the decided inputs")
-	case contenthash.Sum(encoded) != c.getFileHash(protocol.InputsFile):
-		return location.newFailure(ClassInputSet, "%s does not hold the decided inputs", protocol.InputsFile)
-	}
-	return nil
-}
-
-// readDecidedIDs checks that the batches file holds exactly the candidate tips and
-// their ancestors, and returns the IDs in them.
-func (c *transcriptCheck) readDecidedIDs() ([]protocol.SubmissionID, error) {
-	location := c.locateStage(StageInputs)
-	source := bufio.NewReaderSize(c.files.opened[protocol.BatchesFile], 256<<10)
+	source := newBatchReader(c.files.opened[protocol.BatchesFile])
 	headers := map[roundrecord.Tip]protocol.BatchHeader{}
-	// The candidates are usually the inputs of this round and of the previous one.
-	ids := make([]protocol.SubmissionID, 0, min(c.files.opened[protocol.BatchesFile].Size()/protocol.SubmissionIDSize, 3*int64(c.header.InputCount)))
-	for {
-		header, batchIDs, err := roundrecord.ReadBatchRecord(source, c.network.OperatorCount())
+	for sampleIndex := 0; ; {
+		header, ids, err := roundrecord.ReadBatchRecord(source, c.network.OperatorCount())
 		switch {
 		case err == io.EOF:
-			return ids, c.checkLanes(headers)
+			return batches, samples, c.checkLanes(headers)
 		case errors.Is(err, protocol.ErrMalformed), errors.Is(err, roundrecord.ErrInvalidBatch):
-			return nil, location.newFailure(ClassBatches, "record %d: %w", len(headers), err)
+			return nil, nil, location.newFailure(ClassBatches, "record %d: %w", len(headers), err)
 		case err != nil:
-			return nil, err
+			return nil, nil, err
 		}
 		tip := roundrecord.NewTip(header)
 		if _, isRepeated := headers[tip]; isRepeated {
-			return nil, location.newFailure(ClassBatches, "repeated batch %s", tip.Hash)
+			return nil, nil, location.newFailure(ClassBatches, "repeated batch %s", tip.Hash)
 		}
-		headers[tip] = header
-		ids = append(ids, batchIDs...)
+		headers[tip], batches = header, append(batches, header)
+		for ; sampleIndex < len(ids); sampleIndex += c.sampling.stride {
+			samples = append(samples, ids[sampleIndex])
+		}
+		sampleIndex -= len(ids)
 	}
 }
 
@@ -122,7 +94,8 @@ func (c *transcriptCheck) checkLanes(headers map[roundrecord.Tip]protocol.BatchH
 	return nil
 }
 
-func (c *transcriptCheck) readPreviousInputs() ([]protocol.SubmissionID, error) {
+// checkPreviousInputs returns a sample of the previous round's inputs.
+func (c *transcriptCheck) checkPreviousInputs() (samples []protocol.SubmissionID, err error) {
 	location, file := c.locateStage(StageInputs), c.files.opened[protocol.PreviousInputsFile]
 	count, root := 0, roundrecord.EmptyRoot()
 	if previous := c.records.PreviousHeader; previous != nil {
@@ -131,18 +104,24 @@ func (c *transcriptCheck) readPreviousInputs() ([]protocol.SubmissionID, error) 
 	if err := checkSize(protocol.PreviousInputsFile, file, int64(count)*protocol.SubmissionIDSize); err != nil {
 		return nil, location.newFailure(ClassPreviousInputs, "%w", err)
 	}
-	encoded, err := readRange(file, 0, int(file.Size()))
-	if err != nil {
+	if actualRoot, err := roundrecord.ReadRoot(file, protocol.SubmissionIDSize, count); err != nil {
 		return nil, err
-	}
-	if roundrecord.ComputeRoot(encoded, protocol.SubmissionIDSize) != root {
+	} else if actualRoot != root {
 		return nil, location.newFailure(ClassPreviousInputs, "%s does not match the previous header's input root", protocol.PreviousInputsFile)
 	}
-	ids, err := roundrecord.DecodeInputIDs(encoded)
-	if err != nil {
-		return nil, location.newFailure(ClassPreviousInputs, "%s: %w", protocol.PreviousInputsFile, err)
+	for start := 0; start < count; start += c.sampling.stride {
+		encoded, err := readIDs(file, start, start+c.sampling.stride+1) // The blocks overlap, for the check of the order.
+		if err != nil {
+			return nil, err
+		}
+		ids, err := roundrecord.DecodeInputIDs(encoded)
+		if err != nil {
+			return nil, location.newFailure(ClassPreviousInputs, "%s, from index %d on: %w",
+				protocol.PreviousInputsFile, start, err)
+		}
+		samples = append(samples, ids[0])
 	}
-	return ids, nil
+	return samples, nil
 }
 
 // checkSubmissions checks that submission i has input ID i, a valid proof and a
@@ -152,9 +131,11 @@ func (c *transcriptCheck) checkSubmissions(ctx context.Context) error {
 	if err := checkSize(protocol.SubmissionsFile, file, int64(c.header.InputCount)*protocol.SubmissionSize); err != nil {
 		return c.locateStage(StageInputs).newFailure(ClassSubmissionList, "%w", err)
 	}
-	for start := 0; start < c.header.InputCount && ctx.Err() == nil; start += submissionBlockSize {
-		if err := c.checkSubmissionBlock(start, min(submissionBlockSize, c.header.InputCount-start)); err != nil {
-			return err
+	for _, rows := range c.part.ListRows(c.part.Index) {
+		for start := rows.Start; start < rows.End && ctx.Err() == nil; start += submissionBlockSize {
+			if err := c.checkSubmissionBlock(start, min(submissionBlockSize, rows.End-start)); err != nil {
+				return err
+			}
 		}
 	}
 	return ctx.Err()

@@ -12,6 +12,7 @@ import (
 
 	"petrel.example/petrel/internal/crypto/contenthash"
 	"petrel.example/petrel/internal/crypto/cryptotest"
+	"petrel.example/petrel/internal/crypto/partition"
 	"petrel.example/petrel/protocol"
 )
 
@@ -37,7 +38,7 @@ func TestInputListIsTheTransposedCiphertexts(t *testing.T) {
 		}
 		file, expected := &countingReader{ReaderAt: bytes.NewReader(submissions)}, cryptotest.ConvertToColumns(rows)
 		list := newInputList(file, rowCount)
-		if hash, err := list.computeHash(t.Context()); err != nil || hash != contenthash.Sum(expected) {
+		if hash, err := list.computeHash(t.Context(), partition.NewWhole(rowCount)); err != nil || hash != contenthash.Sum(expected) {
 			t.Errorf("%d rows: wrong hash, error %v", rowCount, err)
 		}
 		if count := file.byteCount.Load(); count > int64(len(submissions))*3/2 {

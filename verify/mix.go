@@ -3,17 +3,17 @@ package verify
 import (
 	"context"
 	"errors"
+	"io"
 
 	"petrel.example/petrel/internal/crypto/decrypt"
 	"petrel.example/petrel/internal/crypto/elgamal"
-	"petrel.example/petrel/internal/crypto/partition"
 	"petrel.example/petrel/internal/crypto/shuffle"
 	"petrel.example/petrel/internal/platform/parallel"
 	"petrel.example/petrel/internal/roundrecord"
 	"petrel.example/petrel/protocol"
 )
 
-// checkMix checks that the outputs are the decryption of the inputs, after
+// checkMix checks that the plaintexts are the decryption of the inputs, after
 // shuffles by a quorum of distinct operators.
 func (c *transcriptCheck) checkMix(ctx context.Context) error {
 	rowCount := c.header.InputCount
@@ -21,7 +21,7 @@ func (c *transcriptCheck) checkMix(ctx context.Context) error {
 		if !c.records.Mix.IsZero() {
 			return c.locateStage(StageShuffle).newFailure(ClassShuffleRecord, "an empty round has mix records")
 		}
-		return c.checkOutputs(ctx, newMultisetHash())
+		return nil
 	}
 	ciphertexts := newInputList(c.files.opened[protocol.SubmissionsFile], rowCount)
 	if err := c.checkMixRecords(ctx, ciphertexts); err != nil {
@@ -30,20 +30,20 @@ func (c *transcriptCheck) checkMix(ctx context.Context) error {
 	first := elgamal.NewColumns(ciphertexts, rowCount, elgamal.ColumnCount)
 	last := elgamal.NewColumns(c.files.opened[roundrecord.ListFile], rowCount, elgamal.ColumnCount)
 	// The last proof and the check rows both read the last list.
-	if rowCount <= elgamal.MaxCachedRowCount {
-		last.EnableCache([]partition.Interval{{End: rowCount}})
+	if c.part.CountRows(c.part.Index) <= elgamal.MaxCachedRowCount {
+		last.EnableCache(c.part.ListRows(c.part.Index))
 	}
 	defer last.Release()
 	return runConcurrently(ctx,
 		func(ctx context.Context) error { return c.checkShuffleProofs(ctx, first, last) },
 		func(ctx context.Context) error { return c.checkPlaintexts(ctx, last) },
-		c.checkPayloads)
+		c.sumPayloads)
 }
 
 func (c *transcriptCheck) checkShuffleProofs(ctx context.Context, first, last *elgamal.Columns) error {
 	proofs := c.records.Mix.Proofs
 	chain := c.getLastStage().GetChain(c.network.ID)
-	verifier := shuffle.NewVerifier(c.committee.GetPublicKey(), chain, partition.NewWhole(chain.RowCount), first, last)
+	verifier := shuffle.NewVerifier(c.committee.GetPublicKey(), chain, c.part, first, last)
 	openColumn := func(name string) *elgamal.Columns {
 		return elgamal.NewColumns(c.files.opened[name], c.header.InputCount, 1)
 	}
@@ -64,7 +64,9 @@ func (c *transcriptCheck) checkShuffleProofs(ctx context.Context, first, last *e
 func (c *transcriptCheck) checkPlaintexts(ctx context.Context, list *elgamal.Columns) error {
 	return c.forEachPart(ctx, len(c.records.Mix.Slices), func(index int) error {
 		entry, name := c.records.Mix.Slices[index], roundrecord.FormatPlaintextsFile(index+1)
-		row, err := decrypt.ComputeCheckRow(ctx, c.getLastStage().GetSlice(c.network.ID, entry.Slice), list, c.files.opened[name], entry.Plaintexts)
+		slice, part := c.getLastStage().GetSlice(c.network.ID, entry.Slice), c.part
+		slice.Part, part.Exchanger = &part, prefixedExchanger{c.part.Exchanger, name}
+		row, err := decrypt.ComputeCheckRow(ctx, slice, list, c.files.opened[name], entry.Plaintexts)
 		if err == nil {
 			err = c.committee.VerifyCheckRow(row, entry.ListShareData())
 		}
@@ -80,9 +82,10 @@ func (c *transcriptCheck) checkPlaintexts(ctx context.Context, list *elgamal.Col
 
 // forEachPart checks partCount stages or slices, and returns the error of the first
 // that fails. In a large round one part fills all cores, and more would only cost memory.
+// Several ranges must take the parts in one order, because each part waits for the other ranges.
 func (c *transcriptCheck) forEachPart(ctx context.Context, partCount int, check func(index int) error) error {
 	groupSize := 1
-	if c.header.InputCount > elgamal.MaxCachedRowCount {
+	if c.header.InputCount > elgamal.MaxCachedRowCount || c.part.CountRanges() > 1 {
 		groupSize = partCount
 	}
 	return parallel.ForBlocks(ctx, partCount, groupSize, func(_, start, end int) (err error) {
@@ -93,19 +96,21 @@ func (c *transcriptCheck) forEachPart(ctx context.Context, partCount int, check 
 	})
 }
 
-// checkPayloads checks the outputs against the plaintext files.
-func (c *transcriptCheck) checkPayloads(ctx context.Context) error {
-	decrypted := newMultisetHash()
+// sumPayloads adds the plaintexts of c.part to c.decrypted.
+func (c *transcriptCheck) sumPayloads(ctx context.Context) error {
+	addPayloads := func(_ int, payloads []protocol.Payload) error {
+		c.decrypted.addPayloads(payloads)
+		return nil
+	}
 	for index, entry := range c.records.Mix.Slices {
 		file := c.files.opened[roundrecord.FormatPlaintextsFile(index+1)]
-		err := forEachPayloadBlock(ctx, file, decrypt.PlaintextRowSize, entry.Slice.CountRows(), elgamal.ExtractPayload,
-			func(_ int, payloads []protocol.Payload) error {
-				decrypted.addPayloads(payloads)
-				return nil
-			})
-		if err != nil {
-			return err
+		for _, e := range locatePlaintexts(c.part, entry.Slice) {
+			err := forEachPayloadBlock(ctx, io.NewSectionReader(file, e.Start, e.GetSize()), decrypt.PlaintextRowSize,
+				int(e.GetSize()/decrypt.PlaintextRowSize), elgamal.ExtractPayload, addPayloads)
+			if err != nil {
+				return err
+			}
 		}
 	}
-	return c.checkOutputs(ctx, decrypted)
+	return nil
 }

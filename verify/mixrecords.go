@@ -26,7 +26,7 @@ func (c *transcriptCheck) getLastStage() roundrecord.Stage {
 }
 
 func (c *transcriptCheck) checkChainRecords(ctx context.Context, firstList *inputList) error {
-	listHash, err := firstList.computeHash(ctx)
+	listHash, err := firstList.computeHash(ctx, c.part)
 	if err != nil {
 		return err
 	}

@@ -16,15 +16,19 @@ import (
 	"petrel.example/petrel/protocol"
 )
 
-// checkOutputs checks that the outputs file holds the payloads of decrypted in
-// ascending order, and has the header's output root.
-func (c *transcriptCheck) checkOutputs(ctx context.Context, decrypted *multisetHash) error {
+func (c *transcriptCheck) newOutputsFailure() error {
+	return c.locateStage(StageOutputs).newFailure(ClassOutputs, "%s is not the sorted decryption of the last list",
+		protocol.OutputsFile)
+}
+
+// checkOutputs checks that the outputs file is in ascending order and has the header's
+// output root. It adds the payloads to published.
+func (c *transcriptCheck) checkOutputs(ctx context.Context, published *multisetHash) error {
 	location, file, count := c.locateStage(StageOutputs), c.files.opened[protocol.OutputsFile], c.header.InputCount
-	mismatch := location.newFailure(ClassOutputs, "%s is not the sorted decryption of the last list", protocol.OutputsFile)
+	mismatch := c.newOutputsFailure()
 	if file.Size() != int64(count)*protocol.PayloadSize {
 		return mismatch
 	}
-	published := &multisetHash{key: decrypted.key}
 	decodePayload := func(record []byte) protocol.Payload { return protocol.Payload(record) }
 	err := forEachPayloadBlock(ctx, file, protocol.PayloadSize, count, decodePayload, func(start int, payloads []protocol.Payload) error {
 		previous, err := readRange(file, int64(max(start-1, 0))*protocol.PayloadSize, protocol.PayloadSize)
@@ -42,9 +46,6 @@ func (c *transcriptCheck) checkOutputs(ctx context.Context, decrypted *multisetH
 	})
 	if err != nil {
 		return err
-	}
-	if published.sum != decrypted.sum {
-		return mismatch
 	}
 	root, err := roundrecord.ReadRoot(file, protocol.PayloadSize, count)
 	if err == nil && root != c.header.OutputRoot {
@@ -83,8 +84,11 @@ func forEachPayloadBlock(ctx context.Context, file io.ReaderAt, recordSize, reco
 type multisetHash struct {
 	key   [32]byte
 	mutex sync.Mutex
-	sum   [4]uint64
+	sum   PayloadSum
 }
+
+// PayloadSum is a keyed hash of a multiset of payloads. That of a union is the sum of those of its parts.
+type PayloadSum [4]uint64
 
 func newMultisetHash() *multisetHash {
 	hash := new(multisetHash)
@@ -94,7 +98,7 @@ func newMultisetHash() *multisetHash {
 
 // addPayloads is safe for concurrent use.
 func (h *multisetHash) addPayloads(payloads []protocol.Payload) {
-	var sum [len(h.sum)]uint64
+	var sum PayloadSum
 	var input [len(h.key) + protocol.PayloadSize]byte
 	copy(input[:], h.key[:])
 	for i := range payloads {
@@ -104,6 +108,10 @@ func (h *multisetHash) addPayloads(payloads []protocol.Payload) {
 			sum[word] += binary.LittleEndian.Uint64(digest[8*word:])
 		}
 	}
+	h.addSum(sum)
+}
+
+func (h *multisetHash) addSum(sum PayloadSum) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	for word := range sum {

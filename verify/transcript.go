@@ -9,6 +9,8 @@ import (
 	"io/fs"
 
 	"petrel.example/petrel/internal/crypto/decrypt"
+	"petrel.example/petrel/internal/crypto/partition"
+	"petrel.example/petrel/internal/platform/extent"
 	"petrel.example/petrel/internal/roundrecord"
 	"petrel.example/petrel/protocol"
 )
@@ -36,6 +38,12 @@ type transcriptCheck struct {
 	network   *protocol.Network
 	committee *decrypt.Committee
 	files     *fileSet
+	sampling  idSampling
+	// part is the rows that this machine checks, and extents has the bytes that each range of it reads.
+	part    partition.Part
+	extents []map[string]extent.Set
+	// decrypted receives the payloads of the plaintexts.
+	decrypted *multisetHash
 
 	manifest      protocol.Manifest
 	header        protocol.SignedHeader
@@ -52,7 +60,24 @@ type transcriptCheck struct {
 // Files that the manifest does not list are ignored. The caller checks that the
 // report's round is the expected one.
 func Transcript(ctx context.Context, network *protocol.Network, directory fs.FS) (*Report, error) {
-	c := &transcriptCheck{network: network, files: newFileSet(directory)}
+	return newTranscriptCheck(network, directory).checkWhole(ctx)
+}
+
+func (c *transcriptCheck) checkWhole(ctx context.Context) (*Report, error) {
+	return c.runChecks(func() error {
+		c.part = partition.NewWhole(c.header.InputCount)
+		c.extents = []map[string]extent.Set{c.locateWholeFiles(func(string) bool { return true })}
+		return c.checkListsAndRows(ctx, c.checkRows)
+	})
+}
+
+func newTranscriptCheck(network *protocol.Network, directory fs.FS) *transcriptCheck {
+	return &transcriptCheck{network: network, files: newFileSet(directory), sampling: defaultSampling,
+		decrypted: newMultisetHash()}
+}
+
+// runChecks checks the JSON documents, and then calls checkData.
+func (c *transcriptCheck) runChecks(checkData func() error) (*Report, error) {
 	defer c.files.closeFiles()
 	for _, runStep := range []func() error{
 		c.checkManifest,
@@ -62,7 +87,7 @@ func Transcript(ctx context.Context, network *protocol.Network, directory fs.FS)
 		c.checkDecision,
 		c.checkConfiguration,
 		c.checkKeys,
-		func() error { return c.checkDataFiles(ctx) },
+		checkData,
 	} {
 		if err := runStep(); err != nil {
 			return nil, err
@@ -71,13 +96,24 @@ func Transcript(ctx context.Context, network *protocol.Network, directory fs.FS)
 	return c.buildReport(), nil
 }
 
-// checkContents makes the checks that read the data files. None needs the result of another.
-func (c *transcriptCheck) checkContents(ctx context.Context) error {
+// checkListsAndRows makes all checks of the data files. checkRows must add the plaintexts to c.decrypted.
+func (c *transcriptCheck) checkListsAndRows(ctx context.Context, checkRows func(context.Context) error) error {
+	published := &multisetHash{key: c.decrypted.key}
+	err := c.checkDataFiles(ctx, c.checkInputSet, checkRows,
+		func(ctx context.Context) error { return c.checkOutputs(ctx, published) })
+	if err == nil && published.sum != c.decrypted.sum {
+		return c.newOutputsFailure()
+	}
+	return err
+}
+
+// checkRows checks the submissions and the mix, for the rows of c.part.
+func (c *transcriptCheck) checkRows(ctx context.Context) error {
 	checkMix := c.checkMix
 	if c.records.Version == 1 {
 		checkMix = c.checkCascadeV1
 	}
-	checks := []func(context.Context) error{func(context.Context) error { return c.checkInputSet() }, c.checkSubmissions}
+	checks := []func(context.Context) error{c.checkSubmissions}
 	// checkSubmissions refuses any other size, so the mix never allocates for rows that do not exist.
 	if c.files.opened[protocol.SubmissionsFile].Size() == int64(c.header.InputCount)*protocol.SubmissionSize {
 		checks = append(checks, checkMix)

@@ -61,7 +61,11 @@ func buildCaseDirectory(file *transcriptVectors, input transcriptInput) fstest.M
 }
 
 func evaluateTranscript(file *transcriptVectors, input transcriptInput) (transcriptResult, error) {
-	report, err := verify.Transcript(context.Background(), file.Network, buildCaseDirectory(file, input))
+	directory := buildCaseDirectory(file, input)
+	report, err := verify.Transcript(context.Background(), file.Network, directory)
+	if difference := compareDividedChecks(file.Network, directory, report, err); difference != nil {
+		return transcriptResult{}, difference
+	}
 	if failure, isFailure := errors.AsType[*verify.Failure](err); isFailure {
 		return transcriptResult{Class: failure.Class, Position: failure.Position, Operator: failure.Operator}, err
 	} else if err != nil {

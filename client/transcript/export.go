@@ -17,6 +17,7 @@ import (
 	"petrel.example/petrel/client/internal/published"
 	"petrel.example/petrel/internal/download"
 	"petrel.example/petrel/internal/fetch"
+	"petrel.example/petrel/internal/platform/extent"
 	"petrel.example/petrel/internal/roundrecord"
 	"petrel.example/petrel/protocol"
 	"petrel.example/petrel/verify"
@@ -44,6 +45,9 @@ type ExportOptions struct {
 	OnPruned func()
 	// IsTemporary skips syncing the files, for a directory that need not survive power loss.
 	IsTemporary bool
+	// Pool, if set, checks the rows of a transcript that VerifyRound or VerifyLocation downloads.
+	// The Transcript then need not have other files than verify.ListFiles.
+	Pool *Pool
 
 	// scan, if set, runs beside each verification. Its failure does not affect the download.
 	scan *listScan
@@ -114,9 +118,14 @@ func (f *Fetcher) newExport(directory string, options ExportOptions) *export {
 // transfer says how to get the files of a manifest: in pieces if sources is set, and otherwise whole.
 type transfer struct {
 	sources       []download.Source
+	origin        origin // Of sources, unless they read a directory.
 	saveWholeFile func(ctx context.Context, index int, entry protocol.ManifestEntry) error
 	// timeout, if set, ends the download with download.ErrTimeout. It does not limit verification.
 	timeout *download.Timeout
+	// extents, if set, selects the files to get from sources, and their bytes.
+	extents map[string]extent.Set
+	// verifyTranscript, if set, replaces verify.Transcript.
+	verifyTranscript func(context.Context, fs.FS) (*verify.Report, error)
 }
 
 // saveTranscript gets each file of manifest that e lacks, and then writes the manifest.
@@ -136,7 +145,7 @@ func (e *export) saveTranscript(ctx context.Context, manifest protocol.Manifest,
 	var verification errgroup.Group
 	startVerification := func() {
 		if e.shouldVerify || e.isOfferUnconfirmed {
-			verification.Go(func() error { return cancelOnError(cancel, e.verifyFiles(ctx, manifest)) })
+			verification.Go(func() error { return cancelOnError(cancel, e.verifyFiles(ctx, manifest, method)) })
 		}
 		if e.options.scan != nil {
 			verification.Go(func() error {
@@ -192,6 +201,10 @@ func (e *export) downloadFiles(
 		defer cancel(nil)
 		timer.Go(func() { cancel(e.meter.WaitForTimeout(ctx, *method.timeout)) })
 	}
+	manifest.Files = slices.DeleteFunc(slices.Clone(manifest.Files), func(entry protocol.ManifestEntry) bool {
+		_, isSelected := method.extents[entry.Name]
+		return method.extents != nil && !isSelected
+	})
 	reportFile := func(entry protocol.ManifestEntry) {
 		if e.options.OnProgress != nil {
 			e.options.OnProgress(entry.Size, manifest.SumFileSizes())
@@ -207,7 +220,7 @@ func (e *export) downloadFiles(
 		}
 	}
 	if method.sources != nil {
-		waitForPieces, err := e.files.StartPieces(ctx, missing, method.sources, reportFile)
+		waitForPieces, err := e.files.StartPieces(ctx, missing, method.extents, method.sources, reportFile)
 		if err != nil {
 			return err
 		}
@@ -233,7 +246,7 @@ func (e *export) downloadFiles(
 }
 
 // verifyFiles sets e.report if e.files and manifest are a valid transcript with e.expectedHeader.
-func (e *export) verifyFiles(ctx context.Context, manifest protocol.Manifest) error {
+func (e *export) verifyFiles(ctx context.Context, manifest protocol.Manifest, method transfer) error {
 	file, err := e.files.CreateFile(protocol.ManifestEntry{Name: protocol.ManifestFile})
 	if err != nil {
 		return err
@@ -242,11 +255,14 @@ func (e *export) verifyFiles(ctx context.Context, manifest protocol.Manifest) er
 	if _, err := file.Storage.Write(manifest.Encode()); err != nil {
 		return e.files.MarkLocalFailure(err)
 	}
-	return e.runVerifier(ctx, e.files)
+	if method.verifyTranscript != nil {
+		return e.acceptVerdict(method.verifyTranscript(ctx, e.files))
+	}
+	return e.acceptVerdict(verify.Transcript(ctx, e.fetcher.network, e.files))
 }
 
-func (e *export) runVerifier(ctx context.Context, files fs.FS) error {
-	report, err := verify.Transcript(ctx, e.fetcher.network, files)
+// acceptVerdict takes the results of verify.Transcript.
+func (e *export) acceptVerdict(report *verify.Report, err error) error {
 	if errors.Is(err, protocol.ErrUnknownMarker) && !e.shouldVerify {
 		return nil // A later release can verify the saved files.
 	} else if err != nil {

@@ -25,6 +25,7 @@ type Fetcher struct {
 	roster     *failover.Roster
 	mirror     *handover.Mirror
 	reader     *published.Reader
+	pool       *Pool // Of client.Options.
 
 	holderStates []holderState // In roster order.
 }
@@ -39,7 +40,7 @@ type holderState struct {
 }
 
 // NewFetcher is for package client. Programs call Client.Transcripts.
-func NewFetcher(t *handover.Tracker) *Fetcher {
+func NewFetcher(t *handover.Tracker, pool *Pool) *Fetcher {
 	return &Fetcher{
 		network:      t.View.Network(),
 		httpClient:   t.HTTPClient,
@@ -48,6 +49,7 @@ func NewFetcher(t *handover.Tracker) *Fetcher {
 		roster:       t.Roster,
 		mirror:       t.Mirror,
 		reader:       published.NewReader(t),
+		pool:         pool,
 		holderStates: make([]holderState, len(t.Roster.Endpoints)),
 	}
 }

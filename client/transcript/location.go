@@ -23,12 +23,8 @@ import (
 	"petrel.example/petrel/verify"
 )
 
-const (
-	// concurrentCopyCount is the number of pieces that are copied from a directory at once.
-	concurrentCopyCount = 4
-	// maxPieceAttemptCount keeps one cut connection to a mirror from discarding the pieces of large files.
-	maxPieceAttemptCount = 3
-)
+// concurrentCopyCount is the number of pieces that are copied from a directory at once.
+const concurrentCopyCount = 4
 
 var (
 	// errBadManifest marks a complete manifest or header that fails a check.
@@ -79,18 +75,7 @@ func (e *export) saveFromServer(ctx context.Context, url string) error {
 	if err != nil {
 		return err
 	}
-	fetchPiece := func(ctx context.Context, p download.Piece) (buffer *bytes.Buffer, err error) {
-		for range maxPieceAttemptCount {
-			buffer, err = download.FetchPiece(ctx, e.httpClient, wire.JoinLocation(url, p.Entry.Name), p, http.Header{},
-				download.MeteredResponse{})
-			if !errors.Is(err, io.ErrUnexpectedEOF) {
-				break
-			}
-		}
-		return buffer, err
-	}
-	err = e.saveTranscript(ctx, manifest,
-		transfer{sources: slices.Repeat([]download.Source{{ReadPiece: fetchPiece}}, download.ConnectionsPerMirror)})
+	err = e.saveTranscriptWithPool(ctx, manifest, e.newPieceTransfer(origin{URLs: []string{url}}, nil))
 	if !isDownloadFailure(err) || ctx.Err() != nil {
 		return err
 	}
@@ -210,5 +195,5 @@ func (e *export) verifyCopy(ctx context.Context, location string) error {
 				manifest.CheckSize(header.InputCount, e.fetcher.network.OperatorCount()))
 		}
 	}
-	return e.runVerifier(ctx, files)
+	return e.acceptVerdict(verify.Transcript(ctx, e.fetcher.network, files))
 }

@@ -223,10 +223,9 @@ func (e *export) saveAnyOffer(ctx context.Context, header protocol.Header) error
 
 // saveFirstOffer returns the manifest that it tried, which is zero if no operator offered one.
 func (e *export) saveFirstOffer(ctx context.Context, header protocol.Header) (protocol.Manifest, error) {
-	f, endpoints := e.fetcher, e.fetcher.roster.RankedEndpoints
-	offerCount := 1
+	f, offerCount := e.fetcher, 1
 	if !e.shouldVerify { // A transcript that a quorum holds needs no verification.
-		offerCount = len(endpoints)
+		offerCount = len(f.roster.Endpoints)
 	}
 	offers, err := e.fetchOffers(ctx, header, offerCount)
 	if err != nil {
@@ -237,13 +236,14 @@ func (e *export) saveFirstOffer(ctx context.Context, header protocol.Header) (pr
 	defer comparison.Wait()
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	if e.options.Operator != 0 {
-		endpoints = []*apiclient.Endpoint{first.Endpoint}
-	} else if e.shouldVerify {
+	if e.options.Operator == 0 && e.shouldVerify {
 		comparison.Go(func() { cancelOnError(cancel, e.checkOfferIsShared(ctx, header, first.Value)) })
 	}
-	return first.Value, e.saveOffer(ctx, offers, first.Value,
-		transfer{timeout: e.getTimeout(0), sources: f.listOperatorSources(first, endpoints, e.meter)})
+	servers := origin{Operator: first.Endpoint.Index, IsOnlyOperator: e.options.Operator != 0}
+	for _, endpoint := range f.roster.Endpoints {
+		servers.URLs = append(servers.URLs, endpoint.FormatTranscriptURL(header.Round))
+	}
+	return first.Value, e.saveOffer(ctx, offers, first.Value, e.newPieceTransfer(servers, e.getTimeout(0)))
 }
 
 // saveOffer saves the transcript of manifest, which is among offers.
@@ -255,7 +255,7 @@ func (e *export) saveOffer(ctx context.Context, offers []offer, manifest protoco
 		return !isSameTranscript(other.Value, manifest)
 	})
 	e.isOfferUnconfirmed = e.options.Operator == 0 && len(equalOffers) < e.fetcher.network.Quorum()
-	return e.saveTranscript(ctx, manifest, method)
+	return e.saveTranscriptWithPool(ctx, manifest, method)
 }
 
 // checkOfferIsShared returns errRareOffer if much more of manifest depends on a minority

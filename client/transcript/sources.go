@@ -3,24 +3,62 @@ package transcript
 import (
 	"bytes"
 	"context"
+	"errors"
+	"io"
 	"net/http"
 	"slices"
 	"time"
 
+	"petrel.example/petrel/client/wire"
 	"petrel.example/petrel/internal/apiclient"
 	"petrel.example/petrel/internal/download"
 	"petrel.example/petrel/internal/failover"
 )
 
-// listOperatorSources returns a source for each connection to one of endpoints. Each
+// maxPieceAttemptCount keeps one cut connection to a mirror from discarding the pieces of large files.
+const maxPieceAttemptCount = 3
+
+// origin names the servers of a transcript's pieces, in a form that a worker of a Pool can use too.
+type origin struct {
+	// URLs has the transcript's URL at each operator in roster order, or its only URL if Operator is 0.
+	URLs []string
+	// Operator has offered the manifest. With IsOnlyOperator, no other is asked.
+	Operator       int
+	IsOnlyOperator bool
+}
+
+func (e *export) newPieceTransfer(servers origin, timeout *download.Timeout) transfer {
+	if servers.Operator == 0 {
+		return transfer{origin: servers, timeout: timeout, sources: listServerSources(e.httpClient, servers.URLs[0])}
+	}
+	return transfer{origin: servers, timeout: timeout, sources: e.fetcher.listOperatorSources(servers, e.meter)}
+}
+
+func listServerSources(httpClient *http.Client, url string) []download.Source {
+	fetchPiece := func(ctx context.Context, p download.Piece) (buffer *bytes.Buffer, err error) {
+		for range maxPieceAttemptCount {
+			buffer, err = download.FetchPiece(ctx, httpClient, wire.JoinLocation(url, p.Entry.Name), p, http.Header{},
+				download.MeteredResponse{})
+			if !errors.Is(err, io.ErrUnexpectedEOF) {
+				break
+			}
+		}
+		return buffer, err
+	}
+	return slices.Repeat([]download.Source{{ReadPiece: fetchPiece}}, download.ConnectionsPerMirror)
+}
+
+// listOperatorSources returns a source for each connection to an operator. Each
 // starts at its own operator, so a faster operator serves more pieces.
-func (f *Fetcher) listOperatorSources(
-	offered offer, endpoints []*apiclient.Endpoint, meter *download.LinkMeter,
-) (sources []download.Source) {
+func (f *Fetcher) listOperatorSources(servers origin, meter *download.LinkMeter) (sources []download.Source) {
+	publisher, endpoints := f.roster.GetEndpoint(servers.Operator), f.roster.RankedEndpoints
+	if servers.IsOnlyOperator {
+		endpoints = []*apiclient.Endpoint{publisher}
+	}
 	var latency failover.LatencyAverage
 	for connection := range download.ConnectionsPerOperator * max(len(endpoints), 2) {
 		// The operator that made the offer is the first fallback, because it alone is known to hold every file.
-		order := failover.MoveToFront(failover.MoveToFront(endpoints, offered.Endpoint),
+		order := failover.MoveToFront(failover.MoveToFront(endpoints, publisher),
 			endpoints[connection%len(endpoints)])
 		readPiece := func(ctx context.Context, p download.Piece) (*bytes.Buffer, error) {
 			plan := f.roster.PlanDownload(order, p.Size)
@@ -28,11 +66,12 @@ func (f *Fetcher) listOperatorSources(
 			return failover.AskAny(ctx, f.roster, plan,
 				func(ctx context.Context, endpoint *apiclient.Endpoint) (*bytes.Buffer, error) {
 					start, header := time.Now(), http.Header{}
-					if endpoint != offered.Endpoint {
+					if endpoint != publisher {
 						header.Set("If-Match", `"`+p.Entry.Hash.String()+`"`)
 					}
 					buffer, err := download.FetchPiece(ctx, f.httpClient,
-						endpoint.FormatTranscriptURL(offered.Value.Round)+"/"+p.Entry.Name+download.PieceWaitQuery, p, header, download.MeteredResponse{Meter: meter, Endpoint: endpoint})
+						servers.URLs[endpoint.Index-1]+"/"+p.Entry.Name+download.PieceWaitQuery, p, header,
+						download.MeteredResponse{Meter: meter, Endpoint: endpoint})
 					if err == nil {
 						latency.AddSample(time.Since(start))
 					}

@@ -34,7 +34,8 @@ Exit codes: 0 success, 1 a check failed or a request was refused,
 		newLookupCommand(),
 		newOutputsCommand(),
 	)
-	addHelpSection(root, "For auditors:", newVerifyCommand(), newMonitorCommand(), newExportCommand(), newMirrorCommand())
+	addHelpSection(root, "For auditors:",
+		newVerifyCommand(), newVerifyWorkerCommand(), newMonitorCommand(), newExportCommand(), newMirrorCommand())
 	addHelpSection(root, "For operators:",
 		newGroupCommand("operator", "Set up and run one operator",
 			newOperatorInitCommand(), newOperatorDKGCommand(), newOperatorRunCommand(), newOperatorApproveCommand(),

@@ -19,10 +19,12 @@ import (
 
 // streamRequest comes from sdk/typescript/src/node/native-verifier.ts, which checks the header chain and the issuers.
 type streamRequest struct {
-	Network    json.RawMessage       `json:"network"`
-	Amendments wire.Amendments       `json:"amendments"` // They can change the operators' addresses.
-	Header     protocol.SignedHeader `json:"header"`
-	Mirror     string                `json:"mirror"`
+	Network          json.RawMessage       `json:"network"`
+	Amendments       wire.Amendments       `json:"amendments"` // They can change the operators' addresses.
+	Header           protocol.SignedHeader `json:"header"`
+	Mirror           string                `json:"mirror"`
+	Workers          []string              `json:"workers"`
+	WorkerSecretPath string                `json:"worker_secret_path"`
 }
 
 // streamFailure is the last message after a failure.
@@ -59,10 +61,16 @@ func streamRound(ctx context.Context, command *cobra.Command, request streamRequ
 	if err != nil {
 		return markUsageError(err)
 	}
+	pool, err := openPool(request.WorkerSecretPath, request.Workers)
+	if err != nil {
+		return err
+	}
 	stream := &roundStream{output: command.OutOrStdout(), header: request.Header.Header}
-	petrel := client.New(network, client.Options{Mirror: request.Mirror, AllowAnyIssuer: true, OnRetry: func(err error) {
+	writeWarning := func(err error) {
 		stream.writeMessage(map[string]any{"type": "warning", "message": err.Error()}, nil) // The verdict fails too.
-	}})
+	}
+	petrel := client.New(network,
+		client.Options{Mirror: request.Mirror, VerifierPool: pool, AllowAnyIssuer: true, OnRetry: writeWarning})
 	if err := cmp.Or(petrel.AdoptAmendments(&request.Amendments), petrel.VerifyHeader(request.Header)); err != nil {
 		return markUsageError(err)
 	}

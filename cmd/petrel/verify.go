@@ -39,6 +39,7 @@ copied to $TMPDIR, and removed afterwards.`,
 	}
 	newClient := addClientFlags(command)
 	newOptions, progress := addExportFlags(command)
+	newPool := addPoolFlags(command)
 	selection := verifyFlags{
 		round:  addRoundFlag(command, "round", "verify round `N`"),
 		first:  addRoundFlag(command, "from", "verify the rounds and their header chain from round `A`"),
@@ -72,6 +73,9 @@ copied to $TMPDIR, and removed afterwards.`,
 		}
 		options, err := newOptions(source.Network())
 		if err != nil {
+			return err
+		}
+		if options.Pool, err = newPool(); err != nil {
 			return err
 		}
 		defer progress.clearLine()

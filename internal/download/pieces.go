@@ -10,6 +10,7 @@ import (
 
 	"petrel.example/petrel/internal/crypto/contenthash"
 	"petrel.example/petrel/internal/fetch"
+	"petrel.example/petrel/internal/platform/extent"
 	"petrel.example/petrel/internal/platform/resumable"
 	"petrel.example/petrel/internal/roundrecord"
 	"petrel.example/petrel/protocol"
@@ -53,26 +54,33 @@ type Source struct {
 var pieceBuffers = sync.Pool{New: func() any { return new(bytes.Buffer) }}
 
 // StartPieces adds a file for each of entries, and fills them in the background with one
-// request at a time to each of sources. A read of a file waits for its bytes.
+// request at a time to each of sources. A read of a file waits for its bytes. If extents is not nil, only
+// its bytes of each file are filled, and the caller checks the hash of a file that stays incomplete.
 //
 // A manifest has hashes only of whole files, so a false piece is noticed late and cannot
 // be attributed. After an error, the caller downloads the remaining files whole.
 func (s *Set) StartPieces(
-	ctx context.Context, entries []protocol.ManifestEntry, sources []Source, reportFile func(protocol.ManifestEntry),
+	ctx context.Context, entries []protocol.ManifestEntry, extents map[string]extent.Set, sources []Source,
+	reportFile func(protocol.ManifestEntry),
 ) (wait func() error, err error) {
 	chunkCount := contenthash.CountChunks(protocol.Manifest{Files: entries}.SumFileSizes())
-	pieceChunkCount := min(max(chunkCount/targetPieceCount, minPieceChunkCount), maxPieceChunkCount)
+	pieceSize := contenthash.ChunkSize * int64(min(max(chunkCount/targetPieceCount, minPieceChunkCount), maxPieceChunkCount))
 	ctx, cancel := context.WithCancelCause(ctx)
-	var files []*File
+	var spans []span // Parallel to download.Files.
 	var download resumable.Download
 	for _, entry := range roundrecord.SortFilesByFirstUse(entries) {
-		pieces := resumable.NewFile(entry.Size, contenthash.ChunkSize*int64(pieceChunkCount))
-		file, err := s.addEmptyFile(ctx, entry, pieces)
+		selected := extents[entry.Name]
+		if extents == nil || entry.Size == 0 {
+			selected = extent.Set{{End: entry.Size}}
+		}
+		fileSpans, err := s.addEmptyFile(ctx, entry, selected, pieceSize)
 		if err != nil {
 			cancel(err)
 			return nil, err
 		}
-		files, download.Files = append(files, file), append(download.Files, pieces)
+		for _, added := range fileSpans {
+			spans, download.Files = append(spans, added), append(download.Files, added.pieces)
+		}
 	}
 	idleSources := make(chan Source, len(sources))
 	for _, source := range sources {
@@ -82,12 +90,15 @@ func (s *Set) StartPieces(
 		source := <-idleSources // A cancelled request returns its source at once.
 		storePiece := func(ctx context.Context, piece resumable.Piece) error {
 			defer func() { idleSources <- source }()
-			return s.savePiece(ctx, files[piece.FileIndex], piece, source)
+			return s.savePiece(ctx, spans[piece.FileIndex], piece, source)
 		}
 		return resumable.Slot{StorePiece: storePiece, TakesLastPiece: source.IsDistant}, context.Cause(ctx)
 	}
 	download.FinishFile = func(fileIndex int) error {
-		file := files[fileIndex]
+		file := spans[fileIndex].file
+		if spans[fileIndex].GetSize() < file.Entry.Size {
+			return nil
+		}
 		if err := s.finishFile(file); err != nil {
 			return fmt.Errorf("%s: %w", file.Entry.Name, err)
 		}
@@ -103,22 +114,43 @@ func (s *Set) StartPieces(
 	return func() error { return <-result }, nil
 }
 
-// addEmptyFile adds the file of entry. Its reads wait for pieces until ctx is done.
-func (s *Set) addEmptyFile(ctx context.Context, entry protocol.ManifestEntry, pieces *resumable.File) (*File, error) {
+// span is consecutive bytes of a file that a download fills.
+type span struct {
+	extent.Extent
+	file   *File
+	pieces *resumable.File
+}
+
+// addEmptyFile adds the file of entry, and returns a span for each of selected. A read waits for its pieces
+// until ctx is done.
+func (s *Set) addEmptyFile(
+	ctx context.Context, entry protocol.ManifestEntry, selected extent.Set, pieceSize int64,
+) (spans []span, err error) {
 	file, err := s.CreateFile(entry)
 	if err != nil {
 		return nil, err
 	}
-	file.waitForRange = func(offset int64, size int) error { return pieces.WaitForRange(ctx, offset, int64(size)) }
+	for _, e := range selected {
+		spans = append(spans, span{e, file, resumable.NewFile(e.GetSize(), pieceSize)})
+	}
+	file.waitForRange = func(offset int64, size int) (err error) {
+		end := offset + int64(size)
+		for index := selected.Find(offset); index < len(spans) && spans[index].Start < end && err == nil; index++ {
+			start := max(offset, spans[index].Start)
+			err = spans[index].pieces.WaitForRange(ctx, start-spans[index].Start, end-start)
+		}
+		return err
+	}
 	s.AddFile(file)
-	return file, s.MarkLocalFailure(file.Storage.Truncate(entry.Size))
+	return spans, s.MarkLocalFailure(file.Storage.Truncate(entry.Size))
 }
 
-func (s *Set) savePiece(ctx context.Context, file *File, piece resumable.Piece, source Source) error {
-	buffer, err := source.ReadPiece(ctx, Piece{file.Entry, piece.Offset, piece.Size})
+func (s *Set) savePiece(ctx context.Context, target span, piece resumable.Piece, source Source) error {
+	file, offset := target.file, target.Start+piece.Offset
+	buffer, err := source.ReadPiece(ctx, Piece{file.Entry, offset, piece.Size})
 	if err == nil {
 		defer pieceBuffers.Put(buffer)
-		_, err = file.Storage.WriteAt(buffer.Bytes(), piece.Offset)
+		_, err = file.Storage.WriteAt(buffer.Bytes(), offset)
 		err = s.MarkLocalFailure(err)
 	}
 	if err != nil {

@@ -24,7 +24,7 @@ func DecodeIDs(encoded []byte) ([]protocol.SubmissionID, error) {
 	}
 	ids := make([]protocol.SubmissionID, 0, len(encoded)/protocol.SubmissionIDSize)
 	for record := range slices.Chunk(encoded, protocol.SubmissionIDSize) {
-		ids = append(ids, decodeID(record))
+		ids = append(ids, DecodeID(record))
 	}
 	return ids, nil
 }
@@ -41,6 +41,7 @@ func DecodeInputIDs(encoded []byte) ([]protocol.SubmissionID, error) {
 	return ids, err
 }
 
-func decodeID(encoded []byte) protocol.SubmissionID {
+// DecodeID decodes the first SubmissionIDSize bytes of encoded.
+func DecodeID(encoded []byte) protocol.SubmissionID {
 	return protocol.SubmissionID{Label: binary.BigEndian.Uint64(encoded), Hash: protocol.Hash(encoded[8:protocol.SubmissionIDSize])}
 }

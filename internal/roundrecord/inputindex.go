@@ -120,7 +120,7 @@ func (x InputIndex) FindLeaves(id protocol.SubmissionID) (leaves []protocol.Inpu
 	// This is the last leaf that is not above id, or else the first.
 	leaf, err := x.readLeaf(func(tier indexTier, _, _ int, records []byte) int {
 		return sort.Search(len(records)/tier.recordSize-1, func(child int) bool {
-			return decodeID(records[(child+1)*tier.recordSize:]).Compare(id) > 0
+			return DecodeID(records[(child+1)*tier.recordSize:]).Compare(id) > 0
 		})
 	})
 	leaves, order := []protocol.InputLeaf{leaf}, leaf.SubmissionID.Compare(id)
@@ -163,7 +163,7 @@ func (x InputIndex) readLeaf(
 		copy(path[pathStart:], tierPath)
 		record := records[child*tier.recordSize:][:tier.recordSize]
 		copy(expectedHash[:], record[protocol.SubmissionIDSize:])
-		leaf = protocol.InputLeaf{Index: start + child, SubmissionID: decodeID(record), Path: path[pathStart:]}
+		leaf = protocol.InputLeaf{Index: start + child, SubmissionID: DecodeID(record), Path: path[pathStart:]}
 	}
 	return leaf, nil
 }

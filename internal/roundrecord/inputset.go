@@ -47,38 +47,64 @@ func GetMinInputCount(c *protocol.Configuration, round, lastLabel uint64) int {
 // below GetMinInputCount is empty instead, and so is a round after the final one.
 // The other cases reproduce the rules of labels without IsOnTimeEnforced.
 func SelectInputSet(c *protocol.Configuration, round uint64, candidates, previous []protocol.SubmissionID) []protocol.SubmissionID {
-	settings := c.Settings(round)
-	if settings.IsAfterFinalRound(round) {
+	eligible := SelectEligibleIDs(c, round, candidates, previous)
+	count := CountInputs(c, round, len(eligible), CountEarlierLabels(eligible, round))
+	if count == 0 {
 		return nil
 	}
-	parallel.Sort(candidates, protocol.SubmissionID.Compare)
-	inputs := subtractIDs(slices.Compact(candidates), previous)
-	previousLabelCount, _ := slices.BinarySearchFunc(inputs, protocol.SubmissionID{Label: round}, protocol.SubmissionID.Compare)
-	if c.Keys().IsLastLabel(round - 1) {
-		inputs, previousLabelCount = inputs[previousLabelCount:], 0
-	}
-	isFinal := round == settings.FinalRound
+	return eligible[:count]
+}
 
-	if !settings.IsMinSizeEnforced {
+// SelectEligibleIDs is the first step of SelectInputSet, whose result is a prefix of this one. Unless
+// HoldsBackReserve, it treats each candidate on its own, and so can be applied to one interval of IDs at a time.
+func SelectEligibleIDs(
+	c *protocol.Configuration, round uint64, candidates, previous []protocol.SubmissionID,
+) []protocol.SubmissionID {
+	parallel.Sort(candidates, protocol.SubmissionID.Compare)
+	ids := subtractIDs(slices.Compact(candidates), previous)
+	if c.Keys().IsLastLabel(round - 1) {
+		ids = ids[CountEarlierLabels(ids, round):]
+	}
+	if HoldsBackReserve(c, round) {
+		reserve := selectReserve(ComputeIDRoot(ids), ids[CountEarlierLabels(ids, round):], c.Settings(round).MinRoundSize)
+		ids = subtractIDs(ids, reserve)
+	}
+	return ids
+}
+
+// HoldsBackReserve reports whether round has the rule of release 0.2.0: min_round_size IDs wait for round+1.
+func HoldsBackReserve(c *protocol.Configuration, round uint64) bool {
+	settings := c.Settings(round)
+	return settings.IsMinSizeEnforced && !settings.IsOnTimeEnforced && settings.MinRoundSize > 1 &&
+		round != settings.FinalRound
+}
+
+// CountEarlierLabels returns how many of the sorted ids have a label below round.
+func CountEarlierLabels(ids []protocol.SubmissionID, round uint64) int {
+	count, _ := slices.BinarySearchFunc(ids, protocol.SubmissionID{Label: round}, protocol.SubmissionID.Compare)
+	return count
+}
+
+// CountInputs is the second step of SelectInputSet. It returns the size of the input set, given the number of
+// eligible IDs and how many of them have the previous label.
+func CountInputs(c *protocol.Configuration, round uint64, eligibleCount, previousLabelCount int) int {
+	switch settings := c.Settings(round); {
+	case settings.IsAfterFinalRound(round):
+		return 0
+	case !settings.IsMinSizeEnforced:
 		// The rule of release 0.1.0: a small set is deferred only if all of it can wait.
-		if len(inputs) < settings.MinRoundSize && previousLabelCount == 0 && !isFinal {
-			return nil
+		if eligibleCount < settings.MinRoundSize && previousLabelCount == 0 && round != settings.FinalRound {
+			return 0
 		}
-		return inputs
-	}
-	if !settings.IsOnTimeEnforced && settings.MinRoundSize > 1 && !isFinal {
-		// The rule of release 0.2.0: a reserve of min_round_size IDs waits for round+1.
-		inputs = subtractIDs(inputs, selectReserve(ComputeIDRoot(inputs), inputs[previousLabelCount:], settings.MinRoundSize))
-	}
-	switch {
-	case len(inputs) >= GetMinInputCount(c, round, round):
-		return inputs
+		return eligibleCount
+	case eligibleCount >= GetMinInputCount(c, round, round):
+		return eligibleCount
 	case previousLabelCount >= GetMinInputCount(c, round, round-1):
 		// The two minimums differ only in the first round after a change of the rules.
 		// Label round-1 has receipts by the earlier rules, and cannot wait.
-		return inputs[:previousLabelCount]
+		return previousLabelCount
 	}
-	return nil
+	return 0
 }
 
 // subtractIDs removes excluded from ids, in place. Both are sorted.

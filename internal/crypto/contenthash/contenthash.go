@@ -54,18 +54,23 @@ func Sum(data []byte) [sha256.Size]byte {
 
 // SumReader returns the content hash of the first size bytes of source.
 func SumReader(source io.ReaderAt, size int64) ([sha256.Size]byte, error) {
+	chunkHashes, err := ReadChunkHashes(source, size)
+	if err != nil {
+		return [sha256.Size]byte{}, err
+	}
+	return CombineChunks(size, chunkHashes), nil
+}
+
+// ReadChunkHashes is HashChunks for the first size bytes of source.
+func ReadChunkHashes(source io.ReaderAt, size int64) ([]byte, error) {
 	buffers := make([][]byte, parallel.CountWorkers(CountChunks(size)))
-	chunkHashes, err := hashChunks(size, func(worker int, offset int64, length int) ([]byte, error) {
+	return hashChunks(size, func(worker int, offset int64, length int) ([]byte, error) {
 		buffers[worker] = slices.Grow(buffers[worker][:0], length)[:length]
 		if count, err := source.ReadAt(buffers[worker], offset); count < length {
 			return nil, fmt.Errorf("read %d bytes at offset %d: %w", length, offset, err)
 		}
 		return buffers[worker], nil
 	})
-	if err != nil {
-		return [sha256.Size]byte{}, err
-	}
-	return CombineChunks(size, chunkHashes), nil
 }
 
 func hashChunks(size int64, getChunk func(worker int, offset int64, length int) ([]byte, error)) ([]byte, error) {

@@ -10,6 +10,8 @@ import { findExecutable, NativeProcess, type NativeOptions } from "./native-proc
 export interface NativeVerifierOptions extends NativeOptions {
   /** The URL or directory of a mirror to try first, by default the client's. */
   mirror?: string;
+  /** Your machines that run `petrel verify-worker`, each as HOST:PORT, and the file with their secret. */
+  pool?: { workers: string[]; secretPath: string };
 }
 
 interface FailureMessage extends Omit<Failure, "class"> {
@@ -31,9 +33,9 @@ type Message =
  * process for each round, which uses all CPUs and keeps the transcript in the temporary directory.
  */
 export function createNativeVerifier(options: NativeVerifierOptions = {}): RoundVerifier {
-  const { executable = findExecutable(), mirror } = options;
+  const { executable = findExecutable(), mirror, pool } = options;
   const streamRanges: Required<RoundVerifier>["streamRanges"] = (source, header, options) =>
-    streamRound(executable, mirror ?? source.mirror, source, header, options);
+    streamRound(executable, { mirror: mirror ?? source.mirror, pool }, source, header, options);
   async function verifyRound(source: VerifierSource, header: Header, options: RequestOptions): Promise<void> {
     for await (const range of streamRanges(source, header, options)) void range;
   }
@@ -42,11 +44,15 @@ export function createNativeVerifier(options: NativeVerifierOptions = {}): Round
 
 /** It ends without an error only after every range, a verdict that names `header`, and the exit code 0. */
 async function* streamRound(
-  executable: string, mirror: string | undefined, source: VerifierSource, header: Header, { signal }: RequestOptions,
+  executable: string, { mirror, pool }: NativeVerifierOptions, source: VerifierSource, header: Header,
+  { signal }: RequestOptions,
 ): AsyncGenerator<RoundRange, void> {
   signal?.throwIfAborted();
   const child = new NativeProcess(executable, "stream-round", signal);
-  child.sendRequest({ network: source.network, amendments: source.configuration.proof, header, mirror });
+  child.sendRequest({
+    network: source.network, amendments: source.configuration.proof, header, mirror,
+    workers: pool?.workers, worker_secret_path: pool?.secretPath,
+  });
   let rowCount = 0;
   let verifiedHash: string | undefined;
   try {
