@@ -42,7 +42,7 @@ Each file in [bugs/](bugs) records one bug: its finder, symptom, cause, fix, cos
 | [schedule-principles](schedule-principles.md) | Rebuilding the schedule on five principles, and comparing it with 0.4.0 |
 | [large-round-waits](large-round-waits.md) | Pauses, slow operators and pools in the schedule of a large round |
 | [false-withdrawals](false-withdrawals.md) | Why healthy operators left large rounds on real machines |
-| [verified-chunks](verified-chunks.md) | A design for blaming each wrong chunk on its source |
+| [verified-chunks](verified-chunks.md) | Blaming each wrong chunk on its source, and the bound that follows |
 | [round-bound](round-bound.md) | Deriving the 180 s promise against four malicious operators |
 | [dispute-order](dispute-order.md) | Serving a disputed list in order, and why four liars still exceed 45 s |
 | [small-rounds](small-rounds.md) | The waits between the gate and the header |

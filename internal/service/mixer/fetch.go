@@ -90,7 +90,7 @@ func (w *Worker) offerFile(_ context.Context, spec job.Offer) (pool.Empty, error
 			spec.Peers.Remove(peer)
 			class := link.Round + link.Class(spec.Urgency)
 			w.Files.Offer(name, peer, class)
-			w.Files.Offer(getChunkHashesName(name), peer, class)
+			w.Files.Offer(GetChunkHashesName(name), peer, class)
 		}
 	}
 	return pool.Empty{}, nil

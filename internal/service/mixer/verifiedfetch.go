@@ -20,8 +20,8 @@ import (
 // This file downloads a file whose signed hash is known. The range in which a chunk starts downloads all of
 // that chunk into a private file, verifies it, and only then gives its bytes to the ranges that own them.
 
-// getChunkHashesName returns the name under which range 0 serves the chunk hashes of the named file.
-func getChunkHashesName(name bulk.Name) bulk.Name {
+// GetChunkHashesName returns the name under which range 0 serves the chunk hashes of the named file.
+func GetChunkHashesName(name bulk.Name) bulk.Name {
 	name.Key += "-hashes"
 	return name
 }
@@ -33,9 +33,9 @@ func (t rangeTask) serveChunkHashes(file *workFile, chunkHashes []byte) error {
 	if t.part.Index != 0 || file.isDetached.Load() || file.servedHashes != nil {
 		return nil
 	}
-	name, size := getChunkHashesName(GetFileName(t.number, file.Name)), int64(len(chunkHashes))
+	name, size := GetChunkHashesName(GetFileName(t.number, file.Name)), int64(len(chunkHashes))
 	file.servedHashes = t.Files.OpenInMemory(name, size, extent.NewSet(0, size))
-	_, err := file.servedHashes.Write(chunkHashes)
+	_, err := file.servedHashes.WriteAt(chunkHashes, 0)
 	return err
 }
 
@@ -105,7 +105,7 @@ func (t rangeTask) fetchChunkHashes(
 	received := t.Files.CreatePrivateFile(t.number, extents.GetSize(), extents)
 	defer received.Remove()
 	err := t.Downloader.Download(ctx, received, bulk.Request{
-		Peer: download.Peer, Name: getChunkHashesName(download.Name), Connections: download.Connections,
+		Peer: download.Peer, Name: GetChunkHashesName(download.Name), Connections: download.Connections,
 		Locate: func(pool.Announcement) []extent.Set { return []extent.Set{extents} },
 	})
 	if err != nil {

@@ -89,7 +89,7 @@ func (r *workerRound) detachFile(file *workFile) {
 	}
 	name := GetFileName(r.number, file.Name)
 	r.Files.Detach(name)
-	if file.servedHashes != nil && r.Files.Detach(getChunkHashesName(name)) {
+	if file.servedHashes != nil && r.Files.Detach(GetChunkHashesName(name)) {
 		file.servedHashes.Remove() // That does no I/O.
 	}
 }

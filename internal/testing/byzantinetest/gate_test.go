@@ -6,12 +6,14 @@ import (
 	"testing"
 
 	"petrel.example/petrel/client/wire"
+	"petrel.example/petrel/internal/crypto/contenthash"
 	"petrel.example/petrel/internal/machine"
 	"petrel.example/petrel/internal/machine/agreement"
 	"petrel.example/petrel/internal/machine/cascade/gossip"
 	"petrel.example/petrel/internal/machine/cascade/job"
 	"petrel.example/petrel/internal/machine/cascade/recordlog"
 	"petrel.example/petrel/internal/machine/cascade/timeline"
+	"petrel.example/petrel/internal/peer/bulk"
 	"petrel.example/petrel/internal/platform/extent"
 	"petrel.example/petrel/internal/roundrecord"
 	"petrel.example/petrel/internal/service/mixer"
@@ -37,8 +39,12 @@ func (c *cluster) injectChain(chain *testnet.Transcript) {
 			name, content := mixer.GetFileName(1, job.File{Kind: kind, Scope: scope, Operator: proof.Operator}), chain.GetFile(hash)
 			if !isWritten[name.Key] { // The two proofs of a repeated shuffler have one name.
 				isWritten[name.Key] = true
-				_, err := c.nodes[proof.Operator].store.Open(name, int64(len(content)), extent.NewSet(0, int64(len(content)))).Write(content)
-				c.requireNoError(err)
+				storeFile := func(name bulk.Name, data []byte) {
+					_, err := c.nodes[proof.Operator].store.Open(name, int64(len(data)), extent.NewSet(0, int64(len(data)))).Write(data)
+					c.requireNoError(err)
+				}
+				storeFile(name, content)
+				storeFile(mixer.GetChunkHashesName(name), contenthash.HashChunks(content))
 			}
 			c.injectedFiles = append(c.injectedFiles, content)
 		}
