@@ -22,7 +22,7 @@ const (
 	// recentRoundCount is the number of latest rounds that lookupMethod covers.
 	recentRoundCount = 16
 	// A worker starts a call at most once in lookupCallInterval.
-	lookupCallInterval = 2 * time.Millisecond
+	lookupCallInterval = 8 * time.Millisecond
 	maxLookupCallCount = 4
 	maxLookupsPerCall  = 256
 )
