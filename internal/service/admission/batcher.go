@@ -94,6 +94,10 @@ func (v *verifier) verifyRequests(requests []*request) (store func()) {
 	}
 	screened := v.host.screenCandidates(candidates)
 	startTime = screenStep.recordDuration(startTime)
+	v.passes.deliveryDelay = 0
+	for _, room := range screened.Labels {
+		v.passes.deliveryDelay = max(v.passes.deliveryDelay, room.DeliveryDelay)
+	}
 	candidates = screened.refuseCandidates(candidates)
 	unverified := slices.DeleteFunc(slices.Clone(candidates), func(c *candidate) bool { return c.isVerified })
 	if len(unverified) > 0 {

@@ -24,6 +24,8 @@ type ownLane struct {
 	wasBackedUp atomic.Bool
 	// isBackedUp makes the entry refuse new submissions of the label.
 	isBackedUp atomic.Bool
+	// deliveryDelay is the time.Duration for which the oldest batch has waited.
+	deliveryDelay atomic.Int64
 
 	mutex   sync.Mutex
 	unacked []sentBatch // Oldest first.
@@ -72,14 +74,16 @@ func (l *ownLane) assessBacklog(now time.Time, isAckDue bool, maxDelay time.Dura
 	if !isAckDue {
 		l.lastQuietTime = now
 	}
+	var delay time.Duration
 	if len(l.unacked) > 0 {
-		delay := min(now.Sub(l.unacked[0].sendTime), now.Sub(l.lastQuietTime))
+		delay = min(now.Sub(l.unacked[0].sendTime), now.Sub(l.lastQuietTime))
 		// Peers had batches to ack throughout rateInterval, so ackedCount is their capacity in it.
 		// A backlog of less than one full batch says nothing about a rate.
 		if delay > maxDelay || delay > rateInterval && countSubmissions(l.unacked) > max(3*ackedCount, maxBatchSize) {
 			newest = l.unacked[len(l.unacked)-1].indexedBatch
 		}
 	}
+	l.deliveryDelay.Store(int64(delay))
 	l.isBackedUp.Store(newest != nil)
 	l.wasBackedUp.Store(newest != nil || l.wasBackedUp.Load())
 	return newest

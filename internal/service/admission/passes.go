@@ -21,6 +21,12 @@ const (
 	minBatchInterval = 4 * time.Millisecond
 	maxBatchInterval = 20 * time.Millisecond
 	busyRate         = 25_000
+
+	// When cores are short, as after an outage, those fixed costs delay batches, and clients add retries.
+	// So the interval is also a third of the time beyond usualDeliveryTime that a batch has waited for a quorum.
+	usualDeliveryTime       = 200 * time.Millisecond
+	deliveryDelayDivisor    = 3
+	maxDelayedBatchInterval = 200 * time.Millisecond
 )
 
 // passSchedule is safe for concurrent use.
@@ -29,6 +35,8 @@ type passSchedule struct {
 	otherWorkerCount int
 	verifiedCount    atomic.Int64 // Since the last sampleRate.
 	rate             atomic.Int64 // A moving average of the submissions verified in a second.
+	// deliveryDelay is the longest labelRoom.DeliveryDelay of the last pass. Only the batcher uses it.
+	deliveryDelay time.Duration
 	// waitingPeerCount is the number of peers whose batches did not fit into the last pass.
 	waitingPeerCount atomic.Int64
 	receivePassEnded chan struct{}
@@ -45,6 +53,11 @@ func (p *passSchedule) getBatchInterval(requestSize int) time.Duration {
 	workerCount := time.Duration(p.otherWorkerCount + 1)
 	loadInterval := maxBatchInterval * workerCount * time.Duration(p.rate.Load()/int64(requestSize)) / busyRate
 	return min(max(loadInterval, workerCount*minBatchInterval), maxBatchInterval*max(1, workerCount/4))
+}
+
+// getDelayedInterval returns the shortest time between two passes that deliveryDelay permits.
+func (p *passSchedule) getDelayedInterval() time.Duration {
+	return min((p.deliveryDelay-usualDeliveryTime)/deliveryDelayDivisor, maxDelayedBatchInterval)
 }
 
 func (p *passSchedule) getReceiveInterval() time.Duration {

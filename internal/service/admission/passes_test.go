@@ -3,6 +3,7 @@ package admission
 import (
 	"slices"
 	"strconv"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -22,6 +23,31 @@ func TestBatchIntervalFollowsTheLoad(t *testing.T) {
 		if actual := passes.getBatchInterval(test.requestSize); actual != test.expected {
 			t.Errorf("the interval after 1 s at %d a second is %v, expected %v", test.rate, actual, test.expected)
 		}
+	}
+}
+
+// No peer holds the batches, as if all were short of CPU time. Each submission arrives after the previous one's batch.
+func TestLateDeliveriesMakeFewerBatches(t *testing.T) {
+	c := newCluster(t, 3)
+	c.getNode(2).stop()
+	c.getNode(3).stop()
+	entry, submissions := c.getNode(1), c.network.GenerateSubmissions(1, 3)
+	var requests sync.WaitGroup
+	defer requests.Wait()
+	batchSubmission := func(index int) {
+		requests.Go(func() { entry.Submit(t.Context(), encodeAll(submissions[index:][:1])) })
+		c.waitUntil("the submission is batched or refused", func() bool {
+			return entry.CountSubmissions(1) > index || entry.isBackedUp(1)
+		})
+	}
+	batchSubmission(0)
+	const delay = 2 * usualDeliveryTime
+	c.waitUntil("the batch is late", func() bool { return time.Duration(entry.findLane(1).deliveryDelay.Load()) > delay })
+	startTime := time.Now()
+	batchSubmission(1)
+	batchSubmission(2)
+	if elapsed, expected := time.Since(startTime), (delay-usualDeliveryTime)/deliveryDelayDivisor; elapsed < expected && !entry.isBackedUp(1) {
+		t.Errorf("two batches took %v, expected at least %v", elapsed, expected)
 	}
 }
 

@@ -79,6 +79,8 @@ type labelRoom struct {
 	labelScreening
 	// Quota also counts copies. Submissions beyond TransitCapacity must wait for earlier batches.
 	Quota, TransitCapacity int
+	// DeliveryDelay is how long the oldest batch of the label's lane has waited for a quorum of holders.
+	DeliveryDelay time.Duration `cbor:",omitempty"`
 }
 
 // storedParcel asks for the header of a new batch.

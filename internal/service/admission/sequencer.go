@@ -41,6 +41,7 @@ func (s *Service) getRoom(current conditions, label uint64) labelRoom {
 	s.deleteLanesBelow(current.window.ClosedRound)
 	s.replaceExcessLane(label)
 	room := labelRoom{labelScreening: s.screenLabel(current, label), TransitCapacity: s.getTransitCapacity(current, label)}
+	room.DeliveryDelay = time.Duration(s.openLane(label).deliveryDelay.Load())
 	if !s.hasBacklog(current, label) {
 		ownCount, _ := s.index.countOwn(label)
 		room.Quota = current.window.Configuration.Settings(label).MaxRoundSize - ownCount

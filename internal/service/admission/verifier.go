@@ -179,7 +179,11 @@ func (v *verifier) runRequestPasses() {
 				close(processed.isDone)
 			}
 		})
-		time.Sleep(v.passes.getBatchInterval(submissionCount/len(requests)) - time.Since(startTime))
+		interval := v.passes.getBatchInterval(submissionCount / len(requests))
+		if submissionCount < maxBatchSize { // A full batch has negligible fixed costs.
+			interval = max(interval, v.passes.getDelayedInterval())
+		}
+		time.Sleep(interval - time.Since(startTime))
 	}
 }
 

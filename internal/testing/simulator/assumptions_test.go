@@ -77,6 +77,10 @@ func TestLiarsCannotEnlargeRoundBeyondTwiceMaximum(t *testing.T) {
 		})
 	}
 	w.waitForPublication(w.getHonest(), 1)
+	// Each honest operator acks one quota of each liar.
+	if count, bound := len(w.checker.publishedIn), firstLeaders.Len()*w.getHonest().Len()*maxRoundSize; count > bound {
+		t.Errorf("label 1 has %d inputs, expected at most %d", count, bound)
+	}
 	w.expect(len(w.checker.publishedIn) <= 2*maxRoundSize, "label 1 has %d inputs, expected at most twice max_round_size", len(w.checker.publishedIn))
 	knownbug.ExpectFailure(t, "round-too-large", "max_round_size", w.takeViolation())
 }
