@@ -26,12 +26,27 @@ func (c *Cascade) Prepare(rowCount int) {
 	}
 	p.nextPrecomputeAt = c.env.Uptime + precomputeInterval
 	c.topology.sampleClockOffsets()
-	if rowCount == 0 || c.findActiveRound() != nil {
+	if active := c.findActiveRound(); rowCount == 0 || active != nil {
 		p.precomputedRowCount = 0
+		c.prepareWaitingRound(active)
 	} else if growth := rowCount - p.precomputedRowCount; growth != 0 {
 		// The margin covers the submissions that arrive before the next call.
 		c.env.Start(job.Precompute{RowCount: rowCount + min(2*max(growth, 0), rowCount/4)})
 		p.precomputedRowCount = rowCount
+	}
+}
+
+// prepareWaitingRound uses the cascade's idle time for the round after active, which may be nil. It starts once
+// the cascade is under way, so that the first hop of active competes with nothing.
+func (c *Cascade) prepareWaitingRound(active *round) {
+	if active == nil || active.attempt.Last == nil {
+		return
+	}
+	for _, r := range c.rounds {
+		if r.number > active.number && r.input.RowCount > 0 {
+			c.env.Start(job.Precompute{RowCount: r.input.RowCount, IsDuringRound: true})
+			return
+		}
 	}
 }
 

@@ -8,6 +8,7 @@ import (
 	"petrel.example/petrel/internal/crypto/group"
 	"petrel.example/petrel/internal/machine/cascade/job"
 	"petrel.example/petrel/internal/peer/bulk"
+	"petrel.example/petrel/internal/platform/memorylimit"
 	"petrel.example/petrel/internal/pool"
 	"petrel.example/petrel/protocol"
 )
@@ -35,6 +36,31 @@ func TestRowCountEstimateIsBoundedByDistinctRows(t *testing.T) {
 	for rowCount, expected := range map[int]int{66_000: 66_000, 9 * 60_000: 75_000} {
 		if actual := m.estimateRowCount(rowCount); actual != expected {
 			t.Errorf("pads for %d rows with rowCount %d, expected %d", actual, rowCount, expected)
+		}
+	}
+}
+
+func TestWaitingRoundGetsPadsOnlyWithinTheMemoryLimit(t *testing.T) {
+	const rowCount = 3 * group.BlockPointCount
+	for spareSize, expected := range map[int64]int{0: 3, -1: 0} {
+		layout, views := pool.NewLocalLayouts(t.Context(), pool.Endpoint{Weight: 1})
+		keyring := FixedKeyring{cryptotest.DealKeys(3), 1}
+		w := StartWorker(views[0], WorkerConfig{Quorums: keyring, MaxCachedRowCount: -1})
+		m := New(Config{Keyring: keyring, CountDistinctRows: func() int { return 1 }})
+		m.SetLayout(layout)
+		neededSize := int64(baseSize + rowCount*(requiredRowSize+lastListRowSize+padRowSize))
+		backlogSize := memorylimit.GetRoundLimit() - neededSize - spareSize
+		memorylimit.AddBacklogSize(backlogSize)
+		m.Start(job.Precompute{RowCount: rowCount, IsDuringRound: true})
+		m.WaitForTasks()
+		memorylimit.AddBacklogSize(-backlogSize)
+		m.Close()
+		chunkCount := 0
+		if key := w.keys[protocol.Hash{}]; key != nil {
+			chunkCount = reflect.ValueOf(key.pads).Elem().FieldByName("chunks").Len()
+		}
+		if chunkCount != expected {
+			t.Errorf("%d chunks of pads with spareSize %d, expected %d", chunkCount, spareSize, expected)
 		}
 	}
 }

@@ -13,6 +13,7 @@ import (
 const (
 	requiredRowSize  = 2400 // Without any of the following.
 	lastListRowSize  = 640  // The decoded last list.
+	padRowSize       = 672
 	fullCacheRowSize = 3400 // Every decoded list and column, spare pads, and files in memory.
 
 	// What a round takes from the block pool after the cutoff, with a full cache and with the last list alone.
@@ -43,6 +44,15 @@ func (w *Worker) hasFullCache(rowCount int) bool {
 }
 
 func hasLastListCache(rowCount int) bool { return fitsMemoryLimit(rowCount, lastListRowSize) }
+
+// fitsPadsBesideRound reports whether pads for rowCount rows fit beside a round of runningRowCount rows with its cache.
+func (w *Worker) fitsPadsBesideRound(rowCount, runningRowCount int) bool {
+	cacheRowSize := lastListRowSize
+	if w.hasFullCache(runningRowCount) {
+		cacheRowSize = fullCacheRowSize
+	}
+	return fitsMemoryLimit(max(rowCount, runningRowCount), cacheRowSize+padRowSize)
+}
 
 // scaleRowCount returns the average share of part in rowCount rows of its list.
 func scaleRowCount(rowCount int, part partition.Part) int {

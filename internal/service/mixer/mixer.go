@@ -152,7 +152,10 @@ func (m *Mixer) Start(spec job.Job) {
 	case job.DropFile:
 		m.openRound(spec.Round).dropFile(spec.File)
 	case job.Precompute:
-		m.precompute.RowCount = m.estimateRowCount(spec.RowCount)
+		m.precompute.RowCount, m.precompute.IsDuringRound = spec.RowCount, spec.IsDuringRound
+		if !spec.IsDuringRound {
+			m.precompute.RowCount = m.estimateRowCount(spec.RowCount)
+		}
 		m.startPrecompute()
 	case job.Offer:
 		notifyWorkers(m.ctx, m, offerMethod, spec)

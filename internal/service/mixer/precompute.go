@@ -19,6 +19,8 @@ type precomputeRequest struct {
 	Round        uint64
 	RowCount     int
 	LastRowCount int // Of the latest round.
+	// IsDuringRound asks only for pads, because the latest round still has its files and memory.
+	IsDuringRound bool
 }
 
 const precomputeMethod pool.Method[precomputeRequest, pool.Empty] = "mixer.precompute"
@@ -54,10 +56,11 @@ func (w *Worker) findRange(rowCount int) (partition.Part, int) {
 func (w *Worker) precomputeRange(ctx context.Context, request precomputeRequest) (pool.Empty, error) {
 	part, rowCount := w.findRange(request.RowCount)
 	// Most submissions may arrive in a round's last seconds, so it expects at least as many as the last small round had.
-	if lastPart, lastCount := w.findRange(request.LastRowCount); lastCount > rowCount && w.hasFullCache(lastCount) {
+	lastPart, lastCount := w.findRange(request.LastRowCount)
+	if lastCount > rowCount && w.hasFullCache(lastCount) && !request.IsDuringRound {
 		part, rowCount = lastPart, lastCount
 	}
-	if rowCount == 0 {
+	if rowCount == 0 || request.IsDuringRound && !w.fitsPadsBesideRound(rowCount, lastCount) {
 		return pool.Empty{}, nil
 	}
 	key, err := w.fetchKey(ctx, request.Round)
@@ -65,6 +68,9 @@ func (w *Worker) precomputeRange(ctx context.Context, request precomputeRequest)
 		return pool.Empty{}, err
 	}
 	ctx = w.withLowPriority(ctx, backgroundNiceness)
+	if request.IsDuringRound {
+		return pool.Empty{}, key.pads.GrowPads(ctx, rowCount)
+	}
 	// A loop of one task moves the serial work to a background thread.
 	return pool.Empty{}, parallel.For(ctx, 1, func(int, int) error {
 		key.pads.Grow(ctx, part)

@@ -202,7 +202,11 @@ type DropFile struct {
 }
 
 // Precompute prepares shuffle secrets for RowCount rows. It has no result.
-type Precompute struct{ RowCount int }
+type Precompute struct {
+	RowCount int
+	// IsDuringRound says that the rows are those of a decided round, which waits for the running one.
+	IsDuringRound bool
+}
 
 // WarmUp prepares the connections for lists from each of Peers in turn. It has no result.
 type WarmUp struct{ Peers []int }
