@@ -13,6 +13,8 @@ Each file in [bugs/](bugs) records one bug: its finder, symptom, cause, fix, cos
 | [overload](overload.md) | Refusing submissions when unready or overloaded |
 | [admission-capacity](admission-capacity.md) | Admitting only what the operators can mix in time and hold in memory |
 | [receipt-latency](receipt-latency.md) | The slowest times to a receipt |
+| [control-traffic](control-traffic.md) | Sending only what has changed in a round's statuses, and relaying records once |
+| [receipts-under-failures](receipts-under-failures.md) | Receipts with four operators down, when a region returns, and after a restart of all |
 | [busy-entry](busy-entry.md) | An entry under 13,000 single requests a second |
 | [on-time-rounds](on-time-rounds.md) | Publishing every submission with a receipt before the cutoff in that round |
 | [markers](markers.md) | Changing the rules of a running network |
@@ -34,6 +36,7 @@ Each file in [bugs/](bugs) records one bug: its finder, symptom, cause, fix, cos
 | Entry | Subject |
 |---|---|
 | [pool-intake](pool-intake.md) | Submissions, batches and the input list on a pool's workers |
+| [pool-bursts](pool-bursts.md) | What delayed receipts on a pool's workers |
 | [worker-loss](worker-loss.md) | Seven faults of a worker in every phase, their cost in a large round, and random faults |
 | [pool-full-size](pool-full-size.md) | 6,000,000 rows on 36 machines, and where the time goes |
 | [pool-mixer](pool-mixer.md) | Running a round on several machines |

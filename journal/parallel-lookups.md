@@ -48,3 +48,28 @@ The noise hides the last change. `BenchmarkLookup`, which has no sockets, shows 
 - **A round that is at most 5% slower is unlikely** if the coordinator shares its machine with a worker. 15,000 lookups a second take 1.6 of these threads, and about half of that is
   HTTP. With equal ranges, the round waits for that machine. The remedies are a smaller range for that worker, or lookups on every worker, which would need a copy of the IDs and the index.
 - Reads from a cold disk are not measured. The upper tiers stay cached, so a lookup should need two.
+
+## On a pool
+
+Workers proxied each lookup to the coordinator's API, which cost the coordinator as much as a direct one.
+
+| Option | Verdict |
+|---|---|
+| Each worker has the IDs and the index | 1 GB over the coordinator's link just after a round of 6,000,000, and the rules for pending and expired IDs in two places. Not built. |
+| The coordinator returns finished JSON | 42 MB/s on its link at 15,000 a second, mostly one header again and again. Not built. |
+| **One call for the lookups of 8 ms, with each header once** | The coordinator opens a round's files once for each call, and only reads proofs. |
+
+One slow lookup would delay its whole call. So a call covers only the last 16 rounds, and only if their index exists. The rest is proxied as before, under the coordinator's fair locks.
+
+Three operators with two workers each shared two threads of a machine at a load average of 140 to 190. One operator got 4,000 lookups a second in a round of 8,000.
+CPU times include the processes' idle work, and are for each lookup of the operator.
+
+| Path | Coordinator | Each of two workers | p99 with a proof |
+|---|---|---|---|
+| Directly at the coordinator | 245, 244 µs | 9 µs | 11, 28 ms |
+| Proxied by workers, as before | Saturated | | 5.5 s; a second run failed at its start |
+| Calls every 2 ms | 113, 109 µs | 114 to 125 µs | 53, 29 ms |
+| Calls every 8 ms (kept) | 88 µs | 109 to 114 µs | 56 ms |
+
+The sum is higher than for direct lookups, but the machine that the coordinator shares does less: with four workers, 88 + 56 µs in place of 245. The direct figure is twice that of the closed loop above,
+so all of these are inflated by the low rate and the busy machine. **The goal of 30,000 a second, with a round at most 5% slower, is still not measured.**

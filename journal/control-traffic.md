@@ -1,0 +1,39 @@
+# Control traffic that grows with the records
+
+## Problem
+
+A round of 100 rows cost each operator 0.4 MB with 9 operators, and 100 MB with 33 on shared cores. A round of `n` operators has about `n²` shares and check shares. Each status
+repeated the IDs of all records and the hashes of all files, to every peer, ten times a second once the round was late.
+
+## Statuses
+
+| Option | Verdict |
+|---|---|
+| A streaming compressor on the control stream | No change to the protocol, but every status is still decoded whole, and it hides transfer keys beside text that peers choose. Not built. |
+| Changes since the last status, with a request after a gap | A status that arrives before its round is known is dropped, so each round would begin with a gap. |
+| **Changes only for peers that say they have lost nothing** | The first statuses are whole, and a loss costs one more whole one. |
+
+After a gap, the receiver keeps what it knew and adds the changes. That is never worse than a lost status was. A first version answered a gap with a status at once. A liar could then have
+made an operator broadcast in every planning pass, so the answer waits for the next regular status.
+
+## Wrong guess: the statuses were the smaller part
+
+With that change alone, 33 operators on four cores took 282 s for the round, and one of them received 164 MB. Counted by message kind at one operator:
+
+| Kind | MB |
+|---|---|
+| Records | 96 to 120 |
+| Confirmations of the release rule, for the 14 rounds that were then pending | 34 to 38 |
+| Closes and updates of the agreement on those rounds | 26 to 38 |
+| Statuses | 4 to 7 |
+
+A starved operator's status lacks the records that wait in its own queue. All 32 peers answered each such status with those records, which made the queue longer.
+
+A status now says how many record IDs its sender has received from each peer. A peer repeats only the records that the sender lacks although it has heard of them from that peer, so the replies follow
+the speed at which the sender reads. Stages, proofs, ring orders and accusations still go out once without that wait, because the bound against liars counts on their relay within one interval.
+
+`TestTrafficIsProportionalToTheRecords` has 17 operators and 289 records. One operator needs 254 kB for the records and for each peer's IDs of them. It receives 456 kB, and 442 kB if every message is a second late.
+
+## Not done
+
+The agreement and the release rule still repeat their messages twice a second for each undecided round. That is quadratic for each operator, and mattered only in the collapse above.
