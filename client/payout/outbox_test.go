@@ -29,17 +29,18 @@ import (
 func TestOutbox(t *testing.T) {
 	t.Parallel()
 	runOnEachDatabase(t, map[string]func(*testing.T, *testLedger){
-		"RefusedPayloads":  testRefusedPayloadsStopNoOtherPayment,
-		"SeveralRanges":    testSeveralRanges,
-		"UnverifiedRanges": testUnverifiedRangesAreNotPaid,
-		"LateRange":        testRangeStagedAfterItsPaymentIsNotPaid,
-		"StagedFork":       testRangesOfAnotherBranchAreNotPaid,
-		"LostRanges":       testLostRangesAreStagedAgain,
-		"UnrecordedInputs": testUnrecordedInputsAreNotRefunded,
-		"MassExpiry":       testMassExpiry,
-		"UnstagedCommit":   testWrappedOutboxSettlesInOneCommit,
-		"FailedStatements": testEachOutboxStatementFails,
-		"Metrics":          testMetrics,
+		"RefusedPayloads":       testRefusedPayloadsStopNoOtherPayment,
+		"SeveralRanges":         testSeveralRanges,
+		"UnverifiedRanges":      testUnverifiedRangesAreNotPaid,
+		"LateRange":             testRangeStagedAfterItsPaymentIsNotPaid,
+		"StagedFork":            testRangesOfAnotherBranchAreNotPaid,
+		"LostRanges":            testLostRangesAreStagedAgain,
+		"RangesOfAnotherWorker": testRangesOfAnotherWorkerProveNoCharge,
+		"UnrecordedInputs":      testUnrecordedInputsAreNotRefunded,
+		"MassExpiry":            testMassExpiry,
+		"UnstagedCommit":        testWrappedOutboxSettlesInOneCommit,
+		"FailedStatements":      testEachOutboxStatementFails,
+		"Metrics":               testMetrics,
 	})
 }
 
@@ -362,4 +363,29 @@ func testMetrics(t *testing.T, l *testLedger) {
 			t.Errorf("%s is %v (exported: %t), expected %v to %v", name, value, exists, bounds[0], bounds[1])
 		}
 	}
+}
+
+// A restore takes a charge and the first worker's ranges, after that worker has found every input charged. A second
+// worker stages the round again, and stops at the uncharged input. Its ranges must not let the first one pay.
+func testRangesOfAnotherWorkerProveNoCharge(t *testing.T, l *testLedger) {
+	c := l.cluster
+	submissions := l.chargeSubmissions(c, 1, 2)
+	c.PublishRound()
+	expectError(t, l.catchUp(l, payout.Options{}), nil)
+	c.AddSubmissions(submissions)
+	c.PublishRound()
+	lost, isRestored := newCharge(c, submissions[0]), false
+	err := l.catchUp(interceptedOutbox{StagingStore: l.openOutbox(), commit: func(commit func() error) error {
+		if !isRestored && l.countRows("petrel_outbox_ranges") > 0 {
+			isRestored = true
+			cryptotest.Must(l.db.Exec("DELETE FROM petrel_staged_inputs; DELETE FROM petrel_outbox_ranges"))
+			cryptotest.Must(l.db.Exec("DELETE FROM petrel_charges WHERE submission_id = $1", lost.SubmissionID.String()))
+			expectError(t, l.catchUp(l.openOutbox(), payout.Options{}), payout.ErrUnchargedInput)
+		}
+		return commit()
+	}}, payout.Options{})
+	l.payDue()
+	l.expectEntries(2, 0, 0)
+	l.expectOutcome(lost, sqlstore.Outcome{Status: wire.StatusUnknown})
+	expectError(t, err, payout.ErrUnchargedInput)
 }

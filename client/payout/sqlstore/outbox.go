@@ -1,6 +1,7 @@
 package sqlstore
 
 import (
+	"cmp"
 	"context"
 	"database/sql"
 	"errors"
@@ -60,8 +61,9 @@ func (s unguardedStore) StageRange(
 ) (unchargedIDs []protocol.SubmissionID, err error) {
 	ids := encodeIDs(staged.InputIDs)
 	err = s.runBulkUpdate(ctx, func(tx *sql.Tx) error {
-		_, err := tx.ExecContext(ctx, "INSERT INTO petrel_staged_inputs VALUES ($1, $2, $3, 0, $4) ON CONFLICT DO NOTHING",
-			staged.Header.Round, staged.Header.Hash().String(), staged.FirstIndex, ids)
+		_, err := tx.ExecContext(ctx,
+			"INSERT INTO petrel_staged_inputs VALUES ($1, $2, $3, 0, $4), ($1, $5, $3, 0, '') ON CONFLICT DO NOTHING",
+			staged.Header.Round, staged.Header.Hash().String(), staged.FirstIndex, ids, s.formatMarkerKey(staged.Header))
 		if err != nil {
 			return err
 		} else if err := insertOutputRange(ctx, tx, staged); err != nil {
@@ -81,6 +83,29 @@ func (s unguardedStore) StageRange(
 		return err
 	})
 	return unchargedIDs, err
+}
+
+// formatMarkerKey returns the header_hash of the empty rows that this store adds to petrel_staged_inputs, one with
+// each range. A database that still has them also has the charges that StageRange saw. The ranges do not show that:
+// after a restore, another worker can have staged them again, and found a charge missing.
+func (s *Store) formatMarkerKey(header protocol.Header) string {
+	return header.Hash().String() + ":" + s.instanceID
+}
+
+func (s *Store) checkMarkers(ctx context.Context, tx *sql.Tx, header protocol.Header) error {
+	var count int64
+	err := tx.QueryRowContext(ctx, "SELECT count(*) FROM petrel_staged_inputs WHERE round = $1 AND header_hash = $2",
+		header.Round, s.formatMarkerKey(header)).Scan(&count)
+	return cmp.Or(err, checkRangeCount("this worker", count, header, header.InputCount))
+}
+
+// checkRangeCount returns payout.ErrRangesLost unless count ranges, which holder has, make rowCount rows.
+func checkRangeCount(holder string, count int64, header protocol.Header, rowCount int) error {
+	if expectedCount := int64(rowCount+payout.RangeSize-1) / payout.RangeSize; count != expectedCount {
+		return fmt.Errorf("%w: %s has %d ranges of round %d, expected %d",
+			payout.ErrRangesLost, holder, count, header.Round, expectedCount)
+	}
+	return nil
 }
 
 // insertOutputRange leaves the range uncommitted. An existing row has the same payloads, because its key names the
@@ -133,8 +158,11 @@ func (s *Store) queuePayments(ctx context.Context, tx *sql.Tx, settlement *payou
 			}
 		}
 		stagedCount := 0
-		if settlement.IsStaged {
+		if settlement.IsStaged && header.InputCount > 0 {
 			stagedCount = header.InputCount
+			if err := s.checkMarkers(ctx, tx, header.Header); err != nil {
+				return err
+			}
 		}
 		if err := commitRanges(ctx, tx, "petrel_staged_inputs", header.Header, stagedCount); err != nil {
 			return err
@@ -163,7 +191,7 @@ func packOutputs(header protocol.Header, outputs []client.Output) payout.Range {
 // commitRanges makes the rowCount rows of header in table effective, and deletes every other staged range.
 // Nothing else sets is_committed, so a range that a slower worker stages again after its payment is never paid.
 func commitRanges(ctx context.Context, tx *sql.Tx, table string, header protocol.Header, rowCount int) error {
-	if expectedCount := (rowCount + payout.RangeSize - 1) / payout.RangeSize; expectedCount > 0 {
+	if rowCount > 0 {
 		result, err := tx.ExecContext(
 			ctx,
 			"UPDATE "+table+" SET is_committed = 1 WHERE round = $1 AND header_hash = $2 AND is_committed = 0",
@@ -173,17 +201,9 @@ func commitRanges(ctx context.Context, tx *sql.Tx, table string, header protocol
 		if err != nil {
 			return err
 		}
-		if count, err := result.RowsAffected(); err != nil {
+		count, err := result.RowsAffected()
+		if err := cmp.Or(err, checkRangeCount(table, count, header, rowCount)); err != nil {
 			return err
-		} else if count != int64(expectedCount) {
-			return fmt.Errorf(
-				"%w: %s has %d ranges of round %d, expected %d",
-				payout.ErrRangesLost,
-				table,
-				count,
-				header.Round,
-				expectedCount,
-			)
 		}
 	}
 	_, err := tx.ExecContext(ctx, "DELETE FROM "+table+" WHERE is_committed = 0")

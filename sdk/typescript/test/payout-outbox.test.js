@@ -109,6 +109,25 @@ const outboxTests = {
     await expectBooks(database, ids, outputs);
   },
 
+  async "the ranges of another worker do not hide a charge that a restore has lost"(ledger) {
+    const { net, store, database } = ledger;
+    const { ids } = await publishChargedRound(ledger, 2);
+    let isRestored = false;
+    async function commit(settle, maxChargeCount) {
+      if (!isRestored) {
+        isRestored = true;
+        for (const rows of ["staged_inputs", "outbox_ranges", `charges WHERE submission_id = '${ids[0]}'`]) {
+          await database.runTransaction((query) => query(`DELETE FROM petrel_${rows}`));
+        }
+        const otherStore = await SqlOutbox.open(database);
+        await assert.rejects(settleRounds(net.createClient(), otherStore, 1), { code: "uncharged_input" });
+      }
+      await store.commit(settle, maxChargeCount);
+    }
+    await assert.rejects(settleRounds(net.createClient(), replaceMethods(store, { commit }), 1), { code: "uncharged_input" });
+    await store.payDue(() => assert.fail("the round is payable"));
+  },
+
   async "an abandonment refunds no paid charge that is still pending"(ledger) {
     const { ids, unsentIds, outputs } = await crashBeforeRecording(ledger);
     await abandonNetwork(ledger.store, ledger.net.network.network_id);

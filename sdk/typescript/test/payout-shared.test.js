@@ -69,7 +69,8 @@ test("a store that both SDKs share", { skip: sqliteSkipReason }, async (t) => {
     const { net, connection, database, store, runGo, expectBalance } = await openWallet(t);
     const tables = ["petrel_staged_inputs", "petrel_outbox_ranges"];
     for (const table of tables) {
-      connection.exec(`CREATE TRIGGER ${table}_fault AFTER DELETE ON ${table} BEGIN SELECT RAISE(ABORT, 'crash'); END`);
+      connection.exec(`CREATE TRIGGER ${table}_fault AFTER DELETE ON ${table} WHEN OLD.is_committed
+        BEGIN SELECT RAISE(ABORT, 'crash'); END`);
     }
     await assert.rejects(runGo(["pay"]), /crash/);
     for (const table of tables) {

@@ -17,12 +17,25 @@ export function getRangeKey({ round, header_hash, first_index }: SqlRow): SqlVal
   return [round, header_hash, first_index] as SqlValue[];
 }
 
+/**
+ * Returns the header_hash of the empty rows that one store adds to petrel_staged_inputs, one with each range.
+ * A database that still has them also has the charges that stageRange saw. The ranges do not show that:
+ * after a restore, another worker can have staged them again, and found a charge missing.
+ */
+function formatMarkerKey(header: Header, instanceId: string): string {
+  return `${header.header_hash}:${instanceId}`;
+}
+
 /** Returns the inputs that have no pending charge. */
-export function stageRange(database: SqlDatabase, header: Header, range: RoundRange): Promise<SubmissionId[]> {
+export function stageRange(
+  database: SqlDatabase, instanceId: string, header: Header, range: RoundRange,
+): Promise<SubmissionId[]> {
   const ids = JSON.stringify(range.inputIds);
   return runBulkUpdate(database, async (tx) => {
-    await tx.query("INSERT INTO petrel_staged_inputs VALUES ($1, $2, $3, 0, $4) ON CONFLICT DO NOTHING",
-      [header.round, header.header_hash, range.firstIndex, ids]);
+    await tx.query(
+      "INSERT INTO petrel_staged_inputs VALUES ($1, $2, $3, 0, $4), ($1, $5, $3, 0, '') ON CONFLICT DO NOTHING",
+      [header.round, header.header_hash, range.firstIndex, ids, formatMarkerKey(header, instanceId)],
+    );
     await insertOutputRange(tx.query, header, range);
     const [{ count }] = await tx.query(
       `SELECT count(*) AS count FROM petrel_charges WHERE submission_id ${tx.dialect.isListed} AND ${IS_UNDECIDED}`,
@@ -44,10 +57,19 @@ async function insertOutputRange(
 }
 
 /** Makes the outputs of `settlement` payable. */
-export async function queueOutputs(query: SqlQuery, { header, isStaged, outputs }: Settlement): Promise<void> {
+export async function queueOutputs(
+  query: SqlQuery, instanceId: string, { header, isStaged, outputs }: Settlement,
+): Promise<void> {
   if (!header) return;
   for (const range of packOutputs(outputs)) await insertOutputRange(query, header, range);
   const stagedCount = isStaged ? header.input_count : 0;
+  if (stagedCount > 0) {
+    const [{ count }] = await query(
+      "SELECT count(*) AS count FROM petrel_staged_inputs WHERE round = $1 AND header_hash = $2",
+      [header.round, formatMarkerKey(header, instanceId)],
+    );
+    checkRangeCount("this worker", Number(count), header, stagedCount);
+  }
   await commitRanges(query, "petrel_staged_inputs", header, stagedCount);
   await commitRanges(query, "petrel_outbox_ranges", header, stagedCount + outputs.length);
 }
@@ -57,16 +79,20 @@ export async function queueOutputs(query: SqlQuery, { header, isStaged, outputs 
  * else sets is_committed, so a range that a slower worker stages again after its payment is never paid.
  */
 async function commitRanges(query: SqlQuery, table: string, header: Header, rowCount: number): Promise<void> {
-  const expectedCount = Math.ceil(rowCount / RANGE_SIZE);
-  if (expectedCount > 0) {
+  if (rowCount > 0) {
     const { length } = await query(
       `UPDATE ${table} SET is_committed = 1 WHERE round = $1 AND header_hash = $2 AND is_committed = 0 RETURNING 1`,
       [header.round, header.header_hash],
     );
-    const finding = `${table} has ${length} ranges of round ${header.round}, expected ${expectedCount}`;
-    if (length !== expectedCount) throw new PayoutError("ranges_lost", `the store has lost staged ranges: ${finding}`);
+    checkRangeCount(table, length, header, rowCount);
   }
   await query(`DELETE FROM ${table} WHERE is_committed = 0`);
+}
+
+function checkRangeCount(holder: string, count: number, header: Header, rowCount: number): void {
+  const expectedCount = Math.ceil(rowCount / RANGE_SIZE);
+  const finding = `${holder} has ${count} ranges of round ${header.round}, expected ${expectedCount}`;
+  if (count !== expectedCount) throw new PayoutError("ranges_lost", `the store has lost staged ranges: ${finding}`);
 }
 
 export async function recordInputs(database: SqlDatabase): Promise<void> {
