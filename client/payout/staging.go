@@ -1,8 +1,10 @@
 package payout
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"time"
 
@@ -43,6 +45,7 @@ type StagingStore interface {
 	Store
 	// StageRange stores a range, which has no effect until a Settlement of its header with IsStaged is committed.
 	// It returns the inputs that have no pending charge. It is called concurrently, and can be repeated.
+	// The commit must fail with ErrRangesLost if the database has lost this call, even if another worker has repeated it.
 	StageRange(ctx context.Context, staged Range) (unchargedIDs []protocol.SubmissionID, err error)
 	// CommitBounded is Commit, but passes at most maxChargeCount pending charges: those that the stored checkpoint's
 	// round has decided and, if there is room, one of another network. Its settlement closes no network.
@@ -69,11 +72,17 @@ func (w *worker) prepareRound(
 		round.outputs, err = source.GetVerifiedOutputs(ctx, header)
 		return round, err
 	}
-	err = source.ScanVerifiedRound(ctx, header, func(ctx context.Context, lists transcript.Lists) (err error) {
-		round.unchargedIDs, err = w.stageLists(ctx, header, lists)
+	// A failure of the store ends the verification, which would otherwise finish first and then repeat the scan.
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	err = source.ScanVerifiedRound(ctx, header, func(scanContext context.Context, lists transcript.Lists) (err error) {
+		round.unchargedIDs, err = w.stageLists(scanContext, header, lists)
+		if err != nil && scanContext.Err() == nil {
+			cancel(fmt.Errorf("cannot stage round %d: %w", header.Round, err))
+		}
 		return err
 	})
-	return round, err
+	return round, cmp.Or(context.Cause(ctx), err)
 }
 
 func (w *worker) stageLists(

@@ -12,6 +12,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -45,12 +46,19 @@ type scenario struct {
 
 func TestEachWithdrawalIsPaidOrRefundedOnce(t *testing.T) {
 	s := &scenario{T: t, program: []string{"node", *scriptPath}, directory: t.TempDir(), random: rand.New(rand.NewPCG(1, 0)), expectedEntries: map[string]string{}}
-	sourcePath := *scriptPath
-	if sourcePath == "" {
-		sourcePath, s.program = "main.go", []string{clustertest.BuildOutsideCheckout(t)}
+	sourcePaths := []string{*scriptPath}
+	if *scriptPath == "" {
+		s.program = []string{clustertest.BuildOutsideCheckout(t)}
+		sourcePaths = slices.DeleteFunc(cryptotest.Must(filepath.Glob("*.go")), func(path string) bool {
+			return strings.HasSuffix(path, "_test.go")
+		})
 	}
-	if lineCount := bytes.Count(cryptotest.Must(os.ReadFile(sourcePath)), []byte("\n")); lineCount >= 100 {
-		t.Errorf("%s has %d lines, expected fewer than 100", sourcePath, lineCount)
+	lineCount := 0
+	for _, path := range sourcePaths {
+		lineCount += bytes.Count(cryptotest.Must(os.ReadFile(path)), []byte("\n"))
+	}
+	if lineCount >= 100 {
+		t.Errorf("the program in %v has %d lines, expected fewer than 100", sourcePaths, lineCount)
 	}
 	s.db = cryptotest.Must(sql.Open("sqlite", filepath.Join(s.directory, "ledger.db?_pragma=busy_timeout(60000)&_pragma=journal_mode(WAL)")))
 	defer s.db.Close()

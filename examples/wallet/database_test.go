@@ -60,7 +60,7 @@ func TestFailedStatementChangesNoRecord(t *testing.T) {
 		}
 	}
 	cluster.PublishRound()
-	requireSuccess(payout.Run(ctx, petrel.Network(), db.Outbox, payout.Options{StopAtLatest: true}))
+	failEachStatement(func() error { return payout.Run(ctx, petrel.Network(), db.Outbox, payout.Options{StopAtLatest: true}) })
 	failEachStatement(func() error { return payout.Abandon(ctx, db.Outbox, cluster.ID) })
 	// The store would go on after a failed batch, so the test takes the batches and gives each its own transaction.
 	var batches []sqlstore.Payments
