@@ -6,6 +6,7 @@ import (
 	"crypto/sha256"
 	"database/sql"
 	"errors"
+	"flag"
 	"fmt"
 	"os"
 	"os/exec"
@@ -24,7 +25,9 @@ import (
 	"petrel.example/petrel/client/payout/sqlstore"
 	"petrel.example/petrel/internal/crypto/cryptotest"
 	"petrel.example/petrel/internal/operator/api/apitest"
+	"petrel.example/petrel/internal/testing/clustertest"
 	"petrel.example/petrel/internal/testing/postgrestest"
+	"petrel.example/petrel/internal/tool/localpostgres"
 	"petrel.example/petrel/protocol"
 )
 
@@ -32,6 +35,11 @@ import (
 const workerDirectoryVariable, workerDatabaseVariable = "PETREL_TEST_WORKER_DIRECTORY", "PETREL_TEST_WORKER_DATABASE"
 
 const stepPrefix, refusedIndex = "step: ", payout.RangeSize + 7
+
+var (
+	crashOutputCount = flag.Int("crash-outputs", 2*payout.RangeSize+1, "the payments of the round that crashes interrupt")
+	crashRefundCount = flag.Int("crash-refunds", 30, "the refunds of that round")
+)
 
 func TestMain(m *testing.M) {
 	if directory := os.Getenv(workerDirectoryVariable); directory == "" {
@@ -114,7 +122,7 @@ func runSteppingWorker(directory, url string) error {
 
 func TestBooksBalanceAfterACrashAtEachStep(t *testing.T) {
 	t.Parallel()
-	for _, victim := range []string{"worker", "database"} {
+	for _, victim := range []string{"worker", "database", "primary"} {
 		t.Run(victim, func(t *testing.T) {
 			t.Parallel()
 			testCrashAtEachStep(t, victim)
@@ -123,9 +131,19 @@ func TestBooksBalanceAfterACrashAtEachStep(t *testing.T) {
 }
 
 func testCrashAtEachStep(t *testing.T, victim string) {
-	const sentCount, unsentCount, minStepCount = 2*payout.RangeSize + 1, 30, 45
+	const minStepCount = 45
+	sentCount, unsentCount := *crashOutputCount, *crashRefundCount
 	// The page cache outlives the server, so it needs no fsync. It loses each commit that the store leaves asynchronous.
-	server := postgrestest.Start(t, "fsync=off", "synchronous_commit=off", "wal_writer_delay=10s")
+	settings := []string{"fsync=off", "synchronous_commit=off", "wal_writer_delay=10s"}
+	if victim == "primary" {
+		settings = append(settings, "synchronous_standby_names=*")
+	}
+	server := postgrestest.Start(t, settings...)
+	var standby *localpostgres.Server
+	if victim == "primary" {
+		standby = cryptotest.Must(server.StartStandby(t.Context()))
+		defer func() { standby.Stop() }()
+	}
 	l := &testLedger{t: t, dialect: sqlstore.PostgreSQL, cluster: apitest.Start(t, 3), dataSource: server.FormatURL("postgres")}
 	l.db = cryptotest.Must(sql.Open("pgx", l.dataSource))
 	defer l.db.Close()
@@ -141,7 +159,7 @@ func testCrashAtEachStep(t *testing.T, victim string) {
 	for batch := range slices.Chunk(submissions[:sentCount], payout.RangeSize) {
 		c.AddSubmissions(batch)
 	}
-	c.PublishRound() // It pays three ranges, and refunds the unsent charges.
+	c.PublishRound() // It pays several ranges, and refunds the unsent charges.
 
 	stopLoad := l.startChargingLoad(3)
 	stepCount := 0
@@ -157,12 +175,16 @@ func testCrashAtEachStep(t *testing.T, victim string) {
 				continue
 			}
 			stepCount++
-			if victim == "worker" {
+			switch victim {
+			case "worker":
 				worker.Process.Kill()
-			} else {
+				continue
+			case "database":
 				expectError(t, server.Crash(t.Context()), nil)
-				input.Write([]byte{'\n'})
+			case "primary":
+				standby = l.failOver(server, standby)
 			}
+			input.Write([]byte{'\n'})
 		}
 		err := worker.Wait()
 		isDone = stepCount == earlierStepCount
@@ -191,6 +213,17 @@ func testCrashAtEachStep(t *testing.T, victim string) {
 	for _, table := range []string{"petrel_outbox", "petrel_outbox_ranges", "petrel_staged_inputs"} {
 		l.expectRowCount(table, 0)
 	}
+}
+
+// failOver replaces the primary once it has a commit that standby lacks, and returns the next standby.
+func (l *testLedger) failOver(primary, standby *localpostgres.Server) *localpostgres.Server {
+	expectError(l.t, standby.Stop(), nil)
+	clustertest.WaitUntil(l.t, time.Millisecond, func() error {
+		var pid int
+		return l.db.QueryRow("SELECT pid FROM pg_stat_activity WHERE wait_event = 'SyncRep'").Scan(&pid)
+	})
+	expectError(l.t, primary.FailOver(l.t.Context()), nil)
+	return cryptotest.Must(primary.StartStandby(l.t.Context()))
 }
 
 // startChargingLoad repeats each charge until it is confirmed, and never after that. stopLoad returns their number.
