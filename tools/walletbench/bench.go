@@ -35,7 +35,8 @@ var postgresSettings = []string{"shared_buffers=2GB", "max_wal_size=8GB"}
 
 // bench holds the servers of one benchmark.
 type bench struct {
-	cluster        *localcluster.Cluster
+	cluster        *localcluster.Cluster // Nil with --network.
+	networkPath    string
 	isReused       bool   // An earlier run has left the round and its charges.
 	executablePath string // Of petrel.
 	postgres       *localpostgres.Server
@@ -44,7 +45,7 @@ type bench struct {
 }
 
 func openBench(ctx context.Context, directory string) (_ *bench, err error) {
-	b := &bench{}
+	b := &bench{networkPath: *networkPath}
 	defer func() {
 		if err != nil {
 			b.stopServers()
@@ -66,6 +67,8 @@ func openBench(ctx context.Context, directory string) (_ *bench, err error) {
 		return nil, err
 	} else if b.admin, err = sql.Open("pgx", server.FormatURL("postgres")); err != nil {
 		return nil, err
+	} else if *networkPath != "" {
+		return b, nil
 	}
 	return b, b.startNetwork(ctx, directory)
 }
@@ -90,6 +93,7 @@ func (b *bench) startNetwork(ctx context.Context, directory string) (err error) 
 	if b.cluster, err = localcluster.Open(ctx, options); err != nil {
 		return err
 	}
+	b.networkPath = b.cluster.GetNetworkPath()
 	return b.cluster.StartAll(ctx)
 }
 

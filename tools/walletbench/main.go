@@ -7,7 +7,7 @@
 //
 // It authorizes and charges the rows, and has the network publish them as one round. Then it times, in turn, a process
 // that only downloads and verifies that round, and each worker on its own copy of the charged database.
-// All programs share this machine's cores.
+// All programs share this machine's cores. With --network, it times a published round of a running network instead.
 package main
 
 import (
@@ -53,7 +53,12 @@ var (
 	)
 	keptDirectory = pflag.String("directory", "", "keep the network and the database in this `directory`, "+
 		"which any user must be able to reach; a later run with it times the same round, and --rows new charges")
-	childRole = pflag.String("child", "", "the role of a child process")
+	networkPath   = pflag.String("network", "", "settle --round of the running network in this `file`, and time no back end")
+	roundNumber   = pflag.Uint64("round", 1, "the round to settle, with --network")
+	verifyWorkers = pflag.StringSlice("verify-workers", nil,
+		"the `addresses` of \"petrel verify-worker\" processes, for the verification and the Go workers")
+	workerSecretPath = pflag.String("worker-secret", "", "the `file` with the secret of --verify-workers")
+	childRole        = pflag.String("child", "", "the role of a child process")
 )
 
 // report has the medians of the first worker's runs at its top level.
@@ -81,6 +86,8 @@ func main() {
 		err = runChild(ctx, *childRole)
 	case *backendName != "go" && *backendName != typescriptName:
 		err = fmt.Errorf("--backend is %q, expected go or typescript", *backendName)
+	case *roundNumber != 1 && *networkPath == "":
+		err = errors.New("--round needs --network")
 	case pflag.NArg() > 0 || len(*workerNames) == 0 || min(*rowCount, *repeatCount, *callerCount) < 1 ||
 		*databaseDelay < 0:
 		err = errors.New("expected no argument, a --worker, and positive values of --rows, --repeat and --callers")
@@ -108,7 +115,12 @@ func runBenchmark(ctx context.Context) (err error) {
 	result := report{Kernel: verify.GetKernelName()}
 	if result.DatabaseRoundTripSeconds, err = b.measureRoundTrip(ctx); err != nil {
 		return err
-	} else if result.chargeResult, result.RowCount, err = b.publishRound(ctx); err != nil {
+	} else if *networkPath != "" {
+		result.RowCount, err = b.chargeExternalRound(ctx)
+	} else {
+		result.chargeResult, result.RowCount, err = b.publishRound(ctx)
+	}
+	if err != nil {
 		return err
 	}
 	for range *repeatCount {

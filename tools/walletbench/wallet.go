@@ -17,6 +17,7 @@ import (
 	"petrel.example/petrel/client"
 	"petrel.example/petrel/client/payout"
 	"petrel.example/petrel/client/payout/sqlstore"
+	"petrel.example/petrel/client/transcript"
 	"petrel.example/petrel/protocol"
 )
 
@@ -94,15 +95,25 @@ func runChild(ctx context.Context, role string) error {
 	network, err := protocol.LoadNetwork(os.Getenv("PETREL_NETWORK"))
 	if err != nil {
 		return err
-	} else if role == verifierName {
-		return verifyRound(ctx, client.New(network, client.Options{}))
+	}
+	logError := func(err error) { log.Print(err) }
+	options := payout.Options{Client: client.Options{OnRetry: logError}}
+	if len(*verifyWorkers) > 0 {
+		if options.Client.VerifierPool, err = transcript.NewPool(*workerSecretPath, *verifyWorkers...); err != nil {
+			return err
+		}
+	}
+	if role == verifierName {
+		return verifyRound(ctx, client.New(network, options.Client), options.Client.VerifierPool)
+	}
+	options.OnSettlement = func(protocol.Header, uint64) error { // A later round can have inputs without a charge.
+		<-ctx.Done()
+		return ctx.Err()
 	}
 	db, err := openDatabase(os.Getenv("DATABASE_URL"))
 	if err != nil {
 		return err
 	}
-	logError := func(err error) { log.Print(err) }
-	options := payout.Options{Client: client.Options{OnRetry: logError}}
 	if role == "callback" {
 		store, err := sqlstore.Open(ctx, db, sqlstore.PostgreSQL, applySettlement)
 		if err != nil {
@@ -118,10 +129,10 @@ func runChild(ctx context.Context, role string) error {
 	return payout.Run(ctx, network, outbox, options)
 }
 
-func verifyRound(ctx context.Context, petrel *client.Client) error {
-	round, err := petrel.GetRound(ctx, 1)
+func verifyRound(ctx context.Context, petrel *client.Client, pool *transcript.Pool) error {
+	round, err := petrel.GetRound(ctx, *roundNumber)
 	if err == nil {
-		_, err = petrel.Transcripts().VerifyRound(ctx, round.Header, client.ExportOptions{})
+		_, err = petrel.Transcripts().VerifyRound(ctx, round.Header, client.ExportOptions{Pool: pool})
 	}
 	return err
 }

@@ -52,7 +52,8 @@ func (b *bench) newCommand(ctx context.Context, name string) *exec.Cmd {
 	arguments := []string{name}
 	switch name {
 	case verifierName, "go", "callback":
-		arguments = []string{"/proc/self/exe", "--child", name}
+		arguments = []string{"/proc/self/exe", "--child", name, fmt.Sprint("--round=", *roundNumber),
+			"--verify-workers=" + strings.Join(*verifyWorkers, ","), "--worker-secret=" + *workerSecretPath}
 	case typescriptName:
 		arguments = []string{"node", "sdk/typescript/bench/wallet-worker.js"}
 	}
@@ -63,7 +64,7 @@ func (b *bench) newProgramCommand(ctx context.Context, database string, argument
 	command := exec.CommandContext(ctx, arguments[0], arguments[1:]...)
 	command.Env = append(
 		os.Environ(),
-		"PETREL_NETWORK="+b.cluster.GetNetworkPath(),
+		"PETREL_NETWORK="+b.networkPath,
 		"DATABASE_URL="+b.formatDelayedURL(database),
 		"PETREL_EXECUTABLE="+b.executablePath,
 	)
@@ -116,9 +117,10 @@ func (b *bench) timeProgram(ctx context.Context, name string, inputCount int) (r
 func (r *runResult) watchProgress(ctx context.Context, db *sql.DB, start time.Time) error {
 	for ; r.PaySeconds == 0 || r.OutcomeSeconds == 0; time.Sleep(pollInterval) {
 		var isSettled, hasPayments, hasInputs bool
-		err := db.QueryRowContext(ctx, `SELECT EXISTS (SELECT FROM petrel_checkpoint WHERE checkpoint LIKE '%"header"%'),
+		err := db.QueryRowContext(ctx, `SELECT
+			EXISTS (SELECT FROM petrel_checkpoint WHERE (checkpoint::json->'header'->>'round')::bigint >= $1),
 			EXISTS (SELECT FROM petrel_outbox_ranges) OR EXISTS (SELECT FROM petrel_outbox),
-			EXISTS (SELECT FROM petrel_staged_inputs)`).Scan(&isSettled, &hasPayments, &hasInputs)
+			EXISTS (SELECT FROM petrel_staged_inputs)`, *roundNumber).Scan(&isSettled, &hasPayments, &hasInputs)
 		if err != nil {
 			return err
 		}
