@@ -21,7 +21,7 @@ Any change of the random sequence moves single plans by much more than a tenth, 
 | 2. One total of delay | Replaces four scores, six observations for each epoch, and the readmission in every sixth epoch | 137 `moving-restarts` plans: mean 32.0 to 25.2 s, and 15 to 10 missed deadlines. With all other changes, 26.6 s and 11. |
 | 3. One measurement | One report, one runner and one comparison replace two of each | None in time: the plans of one slow operator kept their times exactly |
 | 4. Silence is a crash | A peer counts as stopped although two operators still hear it | 111 `one-failure` plans, mostly partial cuts: mean 4.06 to 3.70 s, and 7 misses to 0 |
-| 5. Verified chunks | Not built. [The design](verified-chunks.md) needs a change of the mixer. | |
+| 5. Verified chunks | [Built later](verified-chunks.md), and replaces the private copies | The bound falls by 2.1 s, and 26 framing plans from 15.9 to 14.7 s |
 
 `round` has 8 methods, and the largest type 34. We had expected 500 to 800 fewer lines, and were wrong. Without comments and imports, the code grew from 4,007 to 4,438 lines.
 The package boundaries need accessors, the rules for [large rounds](large-round-waits.md) are new, and the private copies remain.
@@ -37,7 +37,7 @@ Three versions were wrong:
   and so had restored its memory by accident. Storing from the second epoch on repairs that. Storing from the start, or once half a budget is spent, was no better on the whole.
 - **Only a factor of two.** Deriving the bound again showed that lying sources can waste four fifths of an honest budget, which would hide a liar's whole budget. More whole budgets than the quorum now suffice too.
 
-Without the sixth epoch, four wrongly judged peers and one that keeps withdrawing could block a round for ever. So an outlier's total decays by 7/8, which readmits it after seven epochs.
+Without the sixth epoch, four wrongly judged peers and one that keeps withdrawing could block a round for ever. So an outlier's total decays by 7/8, which readmits it after seven epochs. [That was replaced later](bugs/restarts-in-turn-block-round.md).
 Backoff still has a counter of its own, because it outlives the round. The stored record of 0.4.0 is converted when it is read.
 
 The scenario for early restarts first used a plan with a restart every 1.8 s. It took 14 s, and then missed the deadline after an unrelated change. With other seeds, 0.4.0 misses it in 1 of 8 runs, and this schedule in 2. [A review](reviews/schedule.md) with 24 seeds found 2 and 13.
@@ -81,3 +81,4 @@ Four further plans miss their goal with both schedules alike. They have five fau
 We went through each term of [the bound](../docs/security.md#how-long-malicious-operators-can-delay-a-round) again. It stays 174.8 s, and the aim of 120 s is missed.
 The removed exemption never applied to a late round, the tolerated pause is below the timeout at that size, and allowances and budgets are unchanged.
 The decision alone takes 82.3 s of it, so 120 s would leave the mix 38 s, in place of 92.5 s. The disputes and the proofs alone take 46 s. That aim needs a shorter batch timeout, or fewer repeated attempts.
+[Verified chunks](verified-chunks.md#the-bound) later lowered it to 172.7 s.
