@@ -83,5 +83,17 @@ The model has no shared cores, no graceful shutdown and no cost of starting a pr
 | Two for both networks | 6 | Rounds published when we stopped them, after 2.5 minutes | 12, 13, 11, 11, 12, 12 | 11, 12, 10, 9, 9, 12 |
 
 The last two rows are far past saturation, and began beside a whole CI run. They were the other networks of the previous section. Both builds fell ever further behind,
-but this one published about a tenth fewer rounds. The cause is not found, and no code has changed. The next step is to compare traces and CPU profiles of
-starved operators, since the schedule's waits are equal in the model.
+but this one published about a tenth fewer rounds.
+
+**An operator's fixed CPU cost has grown.** Nine operators with rounds of 4 s ran on four busy cores, alternately with each build. The figures are for all nine.
+
+| Measure | 0.4.0 | This build |
+|---|---|---|
+| CPU seconds in 12 s without load | 9.0, 11.8, 10.4 | 12.6, 13.1, 13.1 |
+| Voluntary context switches in that time, in thousands | 146, 221, 202 | 215, 255, 304 |
+| CPU seconds in the first 6 s, one run | 5.7 | 7.7 |
+| CPU seconds for five rounds of the test's load, one run | 41.7 | 49.3 |
+
+Idle operators thus take a whole core together, and a quarter more than before. On two cores that leaves less for the rounds, and a restart costs a third more. That fits the tenth fewer rounds,
+but no experiment has removed the cost to confirm it. Profiles of one operator had equal arithmetic. The growth was in the Go scheduler, 0.33 to 0.51 s of 20 s, and in system calls, 0.64 to 0.99 s, with no single
+caller above 0.2 s. The new tickers for usage samples, request load and downloads are the suspects. No code has changed.

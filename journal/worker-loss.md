@@ -23,6 +23,9 @@ within a page that was synced before, and less in that it keeps unsynced names a
 A phase is the last 200 ms of intake, or an event in the operator's log, which the test polls every millisecond. Rounds have about 220 rows, so a
 fault can land in the phase after its event. The default run gives each fault one phase, and `-all-phases` gives it all nine.
 
+In that matrix, each fault passed in all nine phases: the round after the loss had the operator's shuffle while the worker was still damaged, and every receipt was published.
+The pause passed only after the fix below, in two runs. With the third operator down, the damaged one is needed. It then finished the interrupted round in its new layout, within 1.2 to 5.5 s of the cutoff.
+
 ## A frozen worker cost a second shuffle
 
 The first run of all phases failed once, with a pause. The operator had a new layout, and shuffled the next round at once. Its successor still had the old announcement, and asked the frozen worker
@@ -64,7 +67,16 @@ Four cores cannot run nine pools at speed, so this is the simulator's model of 6
 | 50.1 s | The last six operators shuffle again, without prepared pads, and at first beside downloads for the abandoned chain. |
 | 81.0 s | Proofs, verification and decryption |
 
-The design had calculated 20 s for this case, and it costs 36 s.
+The design had calculated 20 s for this case, and it cost 36 s. The schedule has since stopped waiting for an operator that reports a fault, and starts the new chain sooner.
+These runs are with both changes, for operator 1, and against a healthy round of 43.4 s. A frozen worker is lost after 5 s.
+
+| Seconds after the cutoff | 15.5 | 20.5 | 23 | 25.5 | 27 | 30.5 |
+|---|---|---|---|---|---|---|
+| The worker dies | 1.32 | **1.50** | **1.53** | **1.59** | **1.68** | 1.07 |
+| It freezes | 1.43 | **1.58** | **1.60** | **1.65** | **1.72** | 1.07 |
+
+So the goal is still missed for about 10 s of the round. What remains is the repeated shuffles and proofs: a chain cannot be verified without each of its proofs. Earlier shufflers than the third were not run, and should cost more.
+A timeout of 3 s for a silent worker would save at most 2 s, and would end layouts on starved machines, so it was not tried. Sending one whole proof to one peer first would shorten the interval, and was not built.
 
 Taking over the lost range would avoid the new chain. It needs the pads of the lost worker, and applies old secrets to refetched bytes, so it was not attempted.
 

@@ -85,4 +85,4 @@ No assertion, limit or seed was loosened. Most changes add tests or rename helpe
 |---|---|
 | `liveness/stops_test.go` | Equal to that of 0de9c9d again. |
 | `outputsort.sortOnRanges` | It takes the product's new sample size, with the same assertions. |
-| More shards for `opstest` and `workertest` | The tests are unchanged, but fewer share a set of cores. It followed a failure of `TestRollingRestartUnderLoad`, whose slowest rounds on busy cores are [slower than in 0.4.0](../parallel-ci.md#the-first-whole-run). That is not diagnosed. |
+| More shards for `opstest` and `workertest` | The tests are unchanged, but fewer share a set of cores. It followed a failure of `TestRollingRestartUnderLoad`, whose slowest rounds on busy cores are [slower than in 0.4.0](../parallel-ci.md#the-first-whole-run). The [likely cause](../parallel-ci.md#restarts-on-starved-cores) is a higher fixed CPU cost. |
