@@ -80,6 +80,14 @@ A timeout of 3 s for a silent worker would save at most 2 s, and would end layou
 
 Taking over the lost range would avoid the new chain. It needs the pads of the lost worker, and applies old secrets to refetched bytes, so it was not attempted.
 
+## Unequal pools
+
+An operator that is too small for a round withdraws from it. It learns the round's size from its input set, and so needs every batch first. In a simulated round of 6,000,000 rows, one machine with 1 Gbit/s among
+pools of four had them 26 s after the cutoff. The others waited for its turn until then, and the round took 56.7 s. [An earlier run](large-round-waits.md#pools) had shown 33.4 s. A plan that names only the eight pools
+gives that figure here too, but it makes the small machine the only entry, so we distrust it.
+
+Heartbeats already had each operator's time for a row. They now say whether that is conclusive, and each peer applies the same rule to it: 44.2 s. Only an operator's own report can exclude it.
+
 ## Random faults
 
 `TestRandomFaultsBreakNoPromise` runs five operators with 3, 2, 2, 1 and 0 workers, in rounds of 20 s. `promisecheck` sends to the workers. About every 10 s, one of the faults above

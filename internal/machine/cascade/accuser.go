@@ -85,19 +85,18 @@ func (a *accuser) predictDelay(operator int) (delay float64, isSlow bool) {
 		return 0, a.delays.IsOutlier(operator)
 	case a.timing.IsLate && a.delayers.Contains(operator):
 		return exclusion.ProvenDelay, true
-	case operator == a.env.Self && a.isUndersized():
+	case a.isUndersized(operator):
 		return 0, a.attempt.CountStages() == 0
 	}
 	isPredicted := a.isStraggler(operator, a.number, a.input.RowCount) || a.blocked.Contains(operator)
 	return exclusion.PredictedDelay, isPredicted && !a.holdsProofOf(operator)
 }
 
-// isUndersized reports whether every operator would wait long for this one. Malicious
-// operators cannot make that true of an operator whose capacity suffices for the round.
-func (a *accuser) isUndersized() bool {
-	rowTime := a.peers.GetOwnRowTime()
-	return time.Duration(a.input.RowCount)*rowTime > maxOwnRoundTime && rowTime >= minQuorumSpeedup*a.peers.GetRowTime() &&
-		a.meter.IsSelfTestConclusive()
+// isUndersized reports whether all would wait long for operator, by its own report. Malicious operators cannot make
+// that true of one whose capacity suffices. Its peers do not wait for its withdrawal, since it gets the batches last.
+func (a *accuser) isUndersized(operator int) bool {
+	rowTime := a.peers.GetConclusiveRowTime(operator)
+	return rowTime > maxOwnRoundTime/time.Duration(max(a.input.RowCount, 1)) && rowTime/minQuorumSpeedup >= a.peers.GetRowTime()
 }
 
 // leavesQuorum reports whether enough shufflers would remain without operator.

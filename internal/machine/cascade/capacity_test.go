@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"petrel.example/petrel/internal/machine/cascade/job"
-	"petrel.example/petrel/internal/machine/cascade/measurement"
 	"petrel.example/petrel/internal/machine/cascade/timing"
 	"petrel.example/petrel/internal/machine/cascade/workspace"
 	"petrel.example/petrel/protocol"
@@ -25,26 +24,24 @@ func TestStepCountsOnlyTheWorkersThatTheRoundNeeds(t *testing.T) {
 	}
 }
 
-func TestOnlyAnUndersizedOperatorWithdraws(t *testing.T) {
-	const ownRowTime = 30 * time.Microsecond
+func TestOnlyAnUndersizedOperatorIsLeftOut(t *testing.T) {
+	const rowTime = 30 * time.Microsecond
 	for name, test := range map[string]struct {
-		rowCount      int
-		quorumRowTime time.Duration
-		selfTestCount int
-		expected      bool
+		rowCount               int
+		rowTime, quorumRowTime time.Duration
+		expected               bool
 	}{
-		"undersized":     {6_000_000, ownRowTime / 4, measurement.ConclusiveSelfTestCount, true},
-		"large enough":   {2_000_000, 1, measurement.ConclusiveSelfTestCount, false},
-		"half the speed": {6_000_000, ownRowTime / 2, measurement.ConclusiveSelfTestCount, false},
-		"few self-tests": {6_000_000, ownRowTime / 4, 3, false},
+		"undersized":     {6_000_000, rowTime, rowTime / 4, true},
+		"large enough":   {2_000_000, rowTime, 1, false},
+		"half the speed": {6_000_000, rowTime, rowTime / 2, false},
+		"few self-tests": {6_000_000, 0, rowTime / 4, false},
 	} {
-		f := newFixture()
-		for range test.selfTestCount {
-			f.meter.ObserveSelfTest()
-		}
-		f.ownRowTime, f.rowTime = ownRowTime, test.quorumRowTime
-		if hasWithdrawn := f.decideRound(test.rowCount).accuser.hasAccused(1); hasWithdrawn != test.expected {
-			t.Errorf("%s: hasWithdrawn is %t, expected %t", name, hasWithdrawn, test.expected)
+		for _, operator := range []int{1, 5} { // The fixture is operator 1.
+			f := newFixture()
+			f.conclusiveRowTimes, f.rowTime = map[int]time.Duration{operator: test.rowTime}, test.quorumRowTime
+			if isAccused := f.decideRound(test.rowCount).accuser.hasAccused(operator); isAccused != test.expected {
+				t.Errorf("%s, operator %d: isAccused is %t, expected %t", name, operator, isAccused, test.expected)
+			}
 		}
 	}
 }

@@ -35,9 +35,10 @@ type Peers interface {
 	exclusion.FailureDetector
 	// GetWorkerCount returns the number of workers that this operator has, and that a quorum has too.
 	GetWorkerCount() int
-	// GetRowTime and GetOwnRowTime return the time that a quorum, and this operator, need for each row of a round.
+	// GetRowTime returns the time that a quorum needs for each row of a round.
 	GetRowTime() time.Duration
-	GetOwnRowTime() time.Duration
+	// GetConclusiveRowTime returns the time that operator reports of itself, or 0 before it has enough self-tests.
+	GetConclusiveRowTime(operator int) time.Duration
 	// GetClockOffset returns the operator's clock minus the local one, less the message delay.
 	GetClockOffset(operator int) time.Duration
 }

@@ -31,8 +31,9 @@ type fixture struct {
 	stopped           machine.OperatorSet
 	idleTimes         [10]time.Duration
 
-	workerCount         int
-	rowTime, ownRowTime time.Duration
+	workerCount        int
+	rowTime            time.Duration
+	conclusiveRowTimes map[int]time.Duration
 }
 
 func (f *fixture) IsSuspected(operator int) bool { return f.suspected.Contains(operator) }
@@ -51,7 +52,9 @@ func (f *fixture) GetWorkerCount() int { return f.workerCount }
 
 func (f *fixture) GetRowTime() time.Duration { return f.rowTime }
 
-func (f *fixture) GetOwnRowTime() time.Duration { return f.ownRowTime }
+func (f *fixture) GetConclusiveRowTime(operator int) time.Duration {
+	return f.conclusiveRowTimes[operator]
+}
 
 func newFixture() *fixture { return newFixtureAt(1) }
 

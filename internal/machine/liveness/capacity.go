@@ -38,8 +38,18 @@ func (d *Detector) GetRowTime() time.Duration {
 	return rowTimes[d.env.Quorum()-1]
 }
 
-// GetOwnRowTime returns the argument of SetRowTime.
-func (d *Detector) GetOwnRowTime() time.Duration { return d.peers[d.env.Self].rowTime }
+// SetRowTimeConclusive sets whether the argument of SetRowTime rests on enough self-tests to exclude this operator.
+func (d *Detector) SetRowTimeConclusive(isConclusive bool) {
+	d.peers[d.env.Self].isRowTimeConclusive = isConclusive
+}
+
+// GetConclusiveRowTime returns the time for each row that operator reports of itself, or 0 unless that is conclusive.
+func (d *Detector) GetConclusiveRowTime(operator int) time.Duration {
+	if state := &d.peers[operator]; state.isRowTimeConclusive {
+		return state.rowTime
+	}
+	return 0
+}
 
 // SetWorkerCount sets the number of this operator's workers.
 func (d *Detector) SetWorkerCount(workerCount int) { d.peers[d.env.Self].workerCount = workerCount }

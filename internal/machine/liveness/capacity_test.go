@@ -57,6 +57,18 @@ func TestRowTimeLiesBetweenThoseOfHonestOperators(t *testing.T) {
 	}
 }
 
+func TestOnlyAConclusiveRowTimeCountsAgainstItsOperator(t *testing.T) {
+	d := newReportedDetector(func(d *Detector, isConclusive bool) {
+		d.SetRowTime(30)
+		d.SetRowTimeConclusive(isConclusive)
+	}, false, []bool{true, false})
+	for operator, expected := range map[int]time.Duration{1: 0, 2: 30, 3: 0, 4: 0} {
+		if actual := d.GetConclusiveRowTime(operator); actual != expected {
+			t.Errorf("operator %d: %v, expected %v", operator, actual, expected)
+		}
+	}
+}
+
 func TestWorkerCountIsThatOfThisOperatorAndOfAQuorum(t *testing.T) {
 	for _, test := range []struct {
 		ownCount   int

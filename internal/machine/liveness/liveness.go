@@ -43,6 +43,8 @@ type Heartbeat struct {
 	MaxRowCount int `cbor:",omitempty"`
 	// RowTime is the time that the sender's machines need for each row of a round, or 0 if it is unknown.
 	RowTime time.Duration `cbor:",omitempty"`
+	// IsRowTimeConclusive lets peers leave the sender out of a round that is too large for it.
+	IsRowTimeConclusive bool `cbor:",omitempty"`
 	// WorkerCount is the number of the sender's workers, or 0 if it mixes by itself.
 	WorkerCount int `cbor:",omitempty"`
 	// Slow is the sender's Detector.GetObservedSlow.
@@ -72,18 +74,19 @@ type peer struct {
 	delays     delayHistory
 
 	// From the latest heartbeat.
-	isHealthy    bool
-	isFrequent   bool
-	idle         machine.OperatorSet
-	heard        machine.OperatorSet
-	missing      machine.OperatorSet
-	slow         machine.OperatorSet
-	cause        Cause
-	clock        time.Time
-	highestRound uint64
-	maxRowCount  int
-	workerCount  int
-	rowTime      time.Duration
+	isHealthy           bool
+	isFrequent          bool
+	idle                machine.OperatorSet
+	heard               machine.OperatorSet
+	missing             machine.OperatorSet
+	slow                machine.OperatorSet
+	cause               Cause
+	clock               time.Time
+	highestRound        uint64
+	maxRowCount         int
+	workerCount         int
+	rowTime             time.Duration
+	isRowTimeConclusive bool
 
 	clockOffset time.Duration // From the latest heartbeat that was not stale.
 }
@@ -91,7 +94,7 @@ type peer struct {
 // Detector is the failure detector of one operator.
 type Detector struct {
 	env         *machine.Env
-	peers       []peer // Indexed by roster index. Entry 0 is unused, and that of env.Self has only maxRowCount, rowTime and delays.
+	peers       []peer // Indexed by roster index. Entry 0 is unused, and that of env.Self has only its capacity and delays.
 	timeout     time.Duration
 	medianGap   time.Duration // Of the peers' peak gaps.
 	cause       Cause
@@ -128,17 +131,18 @@ func (d *Detector) Tick() {
 	d.updateTimeout()
 	d.updateClosedRound()
 	d.env.BroadcastHeartbeat(Heartbeat{
-		UnixNanoseconds: d.env.Wall.UnixNano(),
-		Heard:           d.selectPeers(d.isHeard),
-		Cause:           d.cause,
-		Missing:         d.selectPeers(d.isMissing),
-		IsFrequent:      d.isFrequent,
-		Idle:            d.selectPeers(d.isIdle),
-		HighestRound:    d.highestRound,
-		MaxRowCount:     d.peers[d.env.Self].maxRowCount,
-		RowTime:         d.peers[d.env.Self].rowTime,
-		WorkerCount:     d.peers[d.env.Self].workerCount,
-		Slow:            d.GetObservedSlow(),
+		UnixNanoseconds:     d.env.Wall.UnixNano(),
+		Heard:               d.selectPeers(d.isHeard),
+		Cause:               d.cause,
+		Missing:             d.selectPeers(d.isMissing),
+		IsFrequent:          d.isFrequent,
+		Idle:                d.selectPeers(d.isIdle),
+		HighestRound:        d.highestRound,
+		MaxRowCount:         d.peers[d.env.Self].maxRowCount,
+		RowTime:             d.peers[d.env.Self].rowTime,
+		IsRowTimeConclusive: d.peers[d.env.Self].isRowTimeConclusive,
+		WorkerCount:         d.peers[d.env.Self].workerCount,
+		Slow:                d.GetObservedSlow(),
 	})
 }
 
@@ -166,7 +170,7 @@ func (d *Detector) HandleHeartbeat(sender int, heartbeat Heartbeat) {
 	state.clock = time.Unix(0, heartbeat.UnixNanoseconds)
 	state.highestRound, state.maxRowCount = heartbeat.HighestRound, heartbeat.MaxRowCount
 	state.slow, state.rowTime = heartbeat.Slow, heartbeat.RowTime
-	state.workerCount = heartbeat.WorkerCount
+	state.workerCount, state.isRowTimeConclusive = heartbeat.WorkerCount, heartbeat.IsRowTimeConclusive
 	if !d.isStale(sender) {
 		state.clockOffset = state.clock.Sub(d.env.Wall)
 	}

@@ -73,6 +73,7 @@ func (r *Replica) endSelfTest(result machine.Result) bool {
 	r.slowness.isSelfTestRunning = false
 	r.cascade.GetMeter().ObserveSelfTest()
 	r.slowness.speed.addSample(measured.RowDecodeTime, r.env.Uptime)
+	r.detector.SetRowTimeConclusive(r.cascade.GetMeter().IsSelfTestConclusive())
 	r.detector.SetRowTime(r.slowness.speed.getRowTime(r.env.OperatorCount()))
 	return true
 }
