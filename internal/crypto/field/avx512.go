@@ -90,7 +90,7 @@ func setWordsAVX512(z *Element, words *Words) {
 	limbs[4] = w[3].ShiftAllRight(12).AsInt64x8().And(mask)
 }
 
-// reduceLowLimbAVX512 returns the limb that, in place of limb 0, makes z congruent to its canonical value modulo 2^255.
+// reduceLowLimbAVX512 returns the limb 0 with which z is congruent to its canonical value modulo 2^255.
 func reduceLowLimbAVX512(z *Element) int64x8 {
 	limbs, nineteen := asAVX512Limbs(z), avx512Constants.nineteen
 	l0, l1, l2, l3, l4 := limbs[0], limbs[1], limbs[2], limbs[3], limbs[4]

@@ -78,13 +78,17 @@ func TestArithmetic(t *testing.T) {
 			{"Multiply", func(z, a *Element) { z.Multiply(a, &b) }, func(i int) *big.Int { return new(big.Int).Mul(x[i], y[i]) }},
 			{"AddAndSubtractSigned", func(z, a *Element) { AddAndSubtractSigned(&signedSum, z, a, &b, condition) },
 				func(i int) *big.Int { return choose(i, getSum(i), getDifference(i)) }},
-			{"AddAndSubtractProduct, sum", func(z, a *Element) { AddAndSubtractProduct(z, new(Element), &b, a, &b, condition) },
+			{"AddAndSubtractProduct, sum",
+				func(z, a *Element) { AddAndSubtractProduct(z, new(Element), &b, a, &b, condition) },
 				func(i int) *big.Int { return combineWithProduct(i, 1, 1) }},
-			{"AddAndSubtractProduct, difference", func(z, a *Element) { AddAndSubtractProduct(new(Element), z, &b, a, &b, condition) },
+			{"AddAndSubtractProduct, difference",
+				func(z, a *Element) { AddAndSubtractProduct(new(Element), z, &b, a, &b, condition) },
 				func(i int) *big.Int { return choose(i, combineWithProduct(i, -1, 1), combineWithProduct(i, 1, -1)) }},
-			{"AddAndSubtractFromDouble, sum", func(z, a *Element) { AddAndSubtractFromDouble(z, new(Element), &b, a, &b, condition) },
+			{"AddAndSubtractFromDouble, sum",
+				func(z, a *Element) { AddAndSubtractFromDouble(z, new(Element), &b, a, &b, condition) },
 				func(i int) *big.Int { return choose(i, combineWithProduct(i, 2, -1), combineWithProduct(i, 2, 1)) }},
-			{"AddAndSubtractFromDouble, difference", func(z, a *Element) { AddAndSubtractFromDouble(new(Element), z, &b, a, &b, condition) },
+			{"AddAndSubtractFromDouble, difference",
+				func(z, a *Element) { AddAndSubtractFromDouble(new(Element), z, &b, a, &b, condition) },
 				func(i int) *big.Int { return choose(i, combineWithProduct(i, 2, 1), combineWithProduct(i, 2, -1)) }},
 			{"Square", (*Element).Square, func(i int) *big.Int { return new(big.Int).Mul(x[i], x[i]) }},
 			{"Select", func(z, a *Element) { z.Select(a, &b, condition) }, func(i int) *big.Int { return choose(i, x[i], y[i]) }},
@@ -98,7 +102,8 @@ func TestArithmetic(t *testing.T) {
 			checkLanes(t, test.name+" with aliasing", &z, test.getExpected)
 		}
 		checkLanes(t, "AddAndSubtract", &sum, getSum)
-		checkLanes(t, "AddAndSubtractSigned", &signedSum, func(i int) *big.Int { return choose(i, getDifference(i), getSum(i)) })
+		checkLanes(t, "AddAndSubtractSigned", &signedSum,
+			func(i int) *big.Int { return choose(i, getDifference(i), getSum(i)) })
 	}
 }
 

@@ -168,8 +168,10 @@ func checkLimbArithmetic(t *testing.T, drawLimbs func(*rand.Rand, int64) (Elemen
 		checkResult("1 - product", &difference, 2, func(z, x, y *big.Int) *big.Int { return z.Sub(big.NewInt(1), z.Mul(x, y)) }, x, y)
 		if magnitude < MaxMagnitude/2 {
 			AddAndSubtractFromDouble(&z, &difference, &a, &a, &b, AllLanes)
-			checkResult("2a - product", &z, 2*magnitude+1, func(z, x, y *big.Int) *big.Int { return z.Mul(z.Sub(big.NewInt(2), y), x) }, x, y)
-			checkResult("2a + product", &difference, 2*magnitude+1, func(z, x, y *big.Int) *big.Int { return z.Mul(z.Add(big.NewInt(2), y), x) }, x, y)
+			checkResult("2a - product", &z, 2*magnitude+1,
+				func(z, x, y *big.Int) *big.Int { return z.Mul(z.Sub(big.NewInt(2), y), x) }, x, y)
+			checkResult("2a + product", &difference, 2*magnitude+1,
+				func(z, x, y *big.Int) *big.Int { return z.Mul(z.Add(big.NewInt(2), y), x) }, x, y)
 		}
 		if magnitude*magnitude <= MaxMagnitude {
 			z.Square(&a)

@@ -146,7 +146,8 @@ func (g *generator) emitAVX2SignedSums(name, sum, difference string) {
 	g.isDefined = map[string]bool{}
 	g.emitLine("\nfunc %sAVX2(sum, difference, a, b *Element, isNegative Mask) {", name)
 	g.emitLine("signs0, signs1 := expandSigns(isNegative)")
-	g.emitRepeated(halfCount, name+"HalfAVX2(getHalf(sum, #), getHalf(difference, #), getHalf(a, #), getHalf(b, #), signs#)")
+	g.emitRepeated(halfCount,
+		name+"HalfAVX2(getHalf(sum, #), getHalf(difference, #), getHalf(a, #), getHalf(b, #), signs#)")
 	g.emitLine("}\n\nfunc %sHalfAVX2(sum, difference, a, b *halfLimbs, signs uint64x4) {\nk := avx2Constants", name)
 	g.emitAVX2Sums("sum", sum, "difference", difference)
 }

@@ -158,8 +158,8 @@ func (g *generator) emitAVX512LimbwiseFunctions() {
 	g.emitLimbwise("subtractAVX512(z, a, b *Element)", "", "asAVX512Limbs(z)[#] = asAVX512Limbs(a)[#].Sub(asAVX512Limbs(b)[#])")
 	const storeBoth = "asAVX512Limbs(sum)[#] = x.Add(y)\nasAVX512Limbs(difference)[#] = x.Sub(y)"
 	g.emitLimbwise("addAndSubtractAVX512(sum, difference, a, b *Element)", declareOperands, loadOperands+storeBoth)
-	g.emitLimbwise("addAndSubtractSignedAVX512(sum, difference, a, b *Element, condition Mask)", declareOperands+loadMask,
-		loadOperands+"y = int64x8{}.Sub(y).Merge(y, mask)\n"+storeBoth)
+	g.emitLimbwise("addAndSubtractSignedAVX512(sum, difference, a, b *Element, condition Mask)",
+		declareOperands+loadMask, loadOperands+"y = int64x8{}.Sub(y).Merge(y, mask)\n"+storeBoth)
 	g.emitLimbwise("selectAVX512(z, a, b *Element, condition Mask)", loadMask,
 		"asAVX512Limbs(z)[#] = asAVX512Limbs(a)[#].Merge(asAVX512Limbs(b)[#], mask)")
 	g.emitLimbwise("negateIfAVX512(z, a *Element, condition Mask)", loadMask+".ToInt64x8()",
