@@ -27,7 +27,7 @@ If data/ is missing, damaged or a copy, it recovers from them by itself.`,
 	peers := addPeerFlag(command)
 	command.Flags().BoolVar(&options.Store.IsTrusted, "trust-data", false, "data/ was moved here after the operator stopped, and is current")
 	command.Flags().BoolVar(&options.Store.IsRestored, "restored", false, "data/ was rolled back to a snapshot, so recover as if it were lost")
-	command.Flags().BoolVar(&options.IsLossAccepted, "accept-data-loss", false, "a quorum has lost its data for good: resume with what is left, which can lose receipts or fork a round")
+	command.Flags().BoolVar(&options.IsLossAccepted, "accept-data-loss", false, "a quorum has lost its data or key shares for good: resume with what is left, which can lose receipts or fork a round")
 	command.MarkFlagsMutuallyExclusive("trust-data", "restored")
 	command.RunE = func(*cobra.Command, []string) (err error) {
 		if options.RestartKeys, err = operator.ReadRestartKeys(); err != nil {
