@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"sync"
 
 	"petrel.example/petrel/internal/crypto/batch"
 	"petrel.example/petrel/internal/crypto/elgamal"
@@ -87,13 +88,15 @@ type PreparedShare struct {
 	committee   *Committee
 	operator    int
 	start, end  int
-	rows        extent.Set // Those between start and end that the arrays hold.
+	rows        extent.Set // Those between start and end that the arrays have room for.
+	heldRows    extent.Set
 	firstColumn *blockpool.Array[group.CompactPoint]
 	elements    *blockpool.Array[byte]
 }
 
 // PrepareShare does most of the work of WriteShare for slice, of which it needs only the rows and
-// the part. It reads only the first column of list, which may be its only one.
+// the part. It reads only the first column of list, which may be its only one. Finished
+// segments survive cancellation, so the caller discards the result after an error too.
 func (k *KeyShare) PrepareShare(ctx context.Context, slice Slice, list *elgamal.Columns) (*PreparedShare, error) {
 	start, end := slice.Start, slice.End
 	if start < 0 || end <= start {
@@ -104,7 +107,8 @@ func (k *KeyShare) PrepareShare(ctx context.Context, slice Slice, list *elgamal.
 	rowCount := int(prepared.rows.GetSize())
 	prepared.firstColumn = blockpool.NewArray[group.CompactPoint](rowCount)
 	prepared.elements = blockpool.NewArray[byte](rowCount * shareRowSize)
-	err := segments.forEachSegment(ctx, func(segment *segment) error {
+	var mutex sync.Mutex
+	return prepared, segments.forEachSegment(ctx, func(segment *segment) error {
 		if err := segment.readFirstColumn(); err != nil {
 			return err
 		}
@@ -113,13 +117,11 @@ func (k *KeyShare) PrepareShare(ctx context.Context, slice Slice, list *elgamal.
 		k.encodeElements(segment, elements)
 		prepared.elements.Write(elements, prepared.getIndex(segment)*shareRowSize)
 		clear(elements)
+		mutex.Lock()
+		defer mutex.Unlock()
+		prepared.heldRows = prepared.heldRows.Add(extent.Extent{Start: int64(segment.start), End: int64(segment.end)})
 		return nil
 	})
-	if err != nil {
-		prepared.Discard()
-		return nil, err
-	}
-	return prepared, nil
 }
 
 func (s *segment) storeFirstColumn() []group.CompactPoint {
@@ -144,7 +146,7 @@ func (p *PreparedShare) getIndex(segment *segment) int {
 // hasElements reports whether p was computed by a copy of keyShare from exactly segment.firstColumn.
 func (p *PreparedShare) hasElements(keyShare *KeyShare, segment *segment) bool {
 	if p == nil || p.committee != keyShare.committee || p.operator != keyShare.operator ||
-		!p.rows.Contains(extent.Extent{Start: int64(segment.start), End: int64(segment.end)}) {
+		!p.heldRows.Contains(extent.Extent{Start: int64(segment.start), End: int64(segment.end)}) {
 		return false
 	}
 	firstColumn := make([]group.CompactPoint, segment.end-segment.start)

@@ -44,6 +44,23 @@ func TestPreparedShareIsUsedOnlyForItsOwnPointsAndKey(t *testing.T) {
 	}
 }
 
+func TestInterruptedPreparationKeepsItsFinishedSegments(t *testing.T) {
+	const rowCount, heldRowCount = 200, 150
+	f := newFixture(3, rowCount)
+	truncated := elgamal.NewColumns(bytes.NewReader(f.list[:heldRowCount*elgamal.PointSize]), rowCount, 1)
+	prepared, err := f.Shares[0].PrepareShare(t.Context(), f.slice, truncated)
+	if err == nil {
+		t.Fatal("the truncated column gave no error")
+	}
+	if err := f.verifyShare(1, f.completeShare(1, prepared)); err != nil {
+		t.Errorf("completed share: %v", err)
+	}
+	prepared.ClearElements()
+	if share := f.completeShare(1, prepared); !bytes.Equal(share[:32], make([]byte, 32)) {
+		t.Error("the first segment was computed again")
+	}
+}
+
 // BenchmarkSlice runs each step on a ninth of 60,000 rows, whose list is decoded.
 func BenchmarkSlice(b *testing.B) {
 	f := newFixture(9, 6667)

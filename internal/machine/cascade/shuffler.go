@@ -124,16 +124,16 @@ func (s *shuffler) planPrefetch() {
 		}
 		files = append(files, stage.GetFile(job.ColumnAFile))
 	}
-	if s.work.IsProving() {
+	// Only the proof of a long list waits long enough for its exchanges to leave spare cores.
+	if s.work.IsProving() && s.input.RowCount < minLongListRowCount {
 		return
 	}
 	for _, file := range files {
 		s.work.PlanPreload(file)
 	}
-	if a.GetChain() != nil && s.work.IsHeld(last) {
-		return // EncryptShare would wait for a preparation at its low priority.
+	if a.GetChain() == nil || !s.work.IsHeld(last) || s.work.IsProving() {
+		decryption.PlanPreparedShares(s.env, s.work, a.Order, last)
 	}
-	decryption.PlanPreparedShares(s.env, s.work, a.Order, last)
 }
 
 // planOwnProof proves the stage own, whose secrets the mixer holds, for the chain c.

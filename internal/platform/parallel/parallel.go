@@ -35,6 +35,9 @@ func For(ctx context.Context, taskCount int, run func(worker, index int) error) 
 	)
 	niceness, _ := ctx.Value(nicenessKey{}).(int)
 	getWorkerLimit, _ := ctx.Value(workerLimitKey{}).(func() int)
+	if busyCount, isSet := ctx.Value(busyCountKey{}).(*atomic.Int64); isSet {
+		run = countRunningCalls(run, busyCount)
+	}
 	firstWorkerEnded := make(chan struct{})
 	runWorker := func(worker int) {
 		if worker == 0 {

@@ -52,3 +52,18 @@ func waitForWorkerLimit(worker int, getLimit func() int, firstWorkerEnded <-chan
 		}
 	}
 }
+
+type busyCountKey struct{}
+
+// WithBusyCount returns a context whose loops add their running tasks to busyCount.
+func WithBusyCount(ctx context.Context, busyCount *atomic.Int64) context.Context {
+	return context.WithValue(ctx, busyCountKey{}, busyCount)
+}
+
+func countRunningCalls(run func(worker, index int) error, count *atomic.Int64) func(worker, index int) error {
+	return func(worker, index int) error {
+		count.Add(1)
+		defer count.Add(-1)
+		return run(worker, index)
+	}
+}

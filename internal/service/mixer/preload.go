@@ -40,7 +40,7 @@ func (t rangeTask) preloadFile(ctx context.Context, version fileVersion) (_ pool
 	}
 	// A list is decoded while it arrives.
 	if err = file.WaitForSize(ctx, file.Extents[0].Start+1); err == nil {
-		preload(t.withLowPriority(ctx, backgroundNiceness))
+		preload(t.withSpareCores(ctx))
 	}
 	return pool.Empty{}, err
 }

@@ -54,12 +54,21 @@ func (w *Worker) addPipelineStage(output *workFile, inputs ...*workFile) (remove
 // withLowPriority returns a context whose loops have niceness, and one thread each while a pipeline stage has a
 // backlog. A nice value alone is too weak, because the threads of several loops add up.
 func (w *Worker) withLowPriority(ctx context.Context, niceness int) context.Context {
-	return parallel.WithWorkerLimit(parallel.WithNiceness(ctx, niceness), func() int {
-		for stage := range w.pipelineStages.Range {
-			if stage.(*pipelineStage).hasBacklog() {
-				return 1
-			}
+	return parallel.WithWorkerLimit(parallel.WithNiceness(ctx, niceness), w.getLowPriorityLimit)
+}
+
+func (w *Worker) getLowPriorityLimit() int {
+	for stage := range w.pipelineStages.Range {
+		if stage.(*pipelineStage).hasBacklog() {
+			return 1
 		}
-		return math.MaxInt
+	}
+	return parallel.CountWorkers(math.MaxInt)
+}
+
+// withSpareCores is withLowPriority for work that fills the waits of a proof or a verification.
+func (w *Worker) withSpareCores(ctx context.Context) context.Context {
+	return parallel.WithWorkerLimit(parallel.WithNiceness(ctx, backgroundNiceness), func() int {
+		return w.getLowPriorityLimit() - int(w.proofThreadCount.Load())
 	})
 }

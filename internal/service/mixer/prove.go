@@ -7,6 +7,7 @@ import (
 
 	"petrel.example/petrel/internal/crypto/shuffle"
 	"petrel.example/petrel/internal/machine/cascade/job"
+	"petrel.example/petrel/internal/platform/parallel"
 	"petrel.example/petrel/internal/pool"
 	"petrel.example/petrel/internal/roundrecord"
 	"petrel.example/petrel/protocol"
@@ -128,6 +129,7 @@ func (t rangeTask) proveShuffle(ctx context.Context, request proveRequest) (prov
 	if t.shuffler == nil || t.shuffleJob != request.ShuffleJob {
 		return proveResponse{}, errNoShuffle
 	}
+	ctx = parallel.WithBusyCount(ctx, &t.proofThreadCount)
 	proof, err := t.shuffler.Prove(ctx, t.part, shuffle.ProofRequest{
 		Chain: request.Chain, Position: request.Position, Operator: file.Name.Operator,
 		PublishB: newPublisher(columnB), PublishHint: newPublisher(hint),

@@ -116,16 +116,19 @@ func (r *round) createCheckShare(spec job.CreateCheckShare) work {
 // preparedShare is the arithmetic of one slice's share, done before the gate opens.
 // It stays in memory, and only writeShare reads it.
 type preparedShare struct {
-	mutex   sync.Mutex
-	share   *decrypt.PreparedShare
-	isTaken bool
+	mutex sync.Mutex
+	share *decrypt.PreparedShare
+	// taken ends a running preparation, and prevents a later one.
+	taken    context.Context
+	setTaken context.CancelFunc
 }
 
-// take waits for a running preparation, and prevents a later one.
+// take returns what has been prepared so far.
 func (p *preparedShare) take() (share *decrypt.PreparedShare) {
+	p.setTaken()
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	share, p.share, p.isTaken = p.share, nil, true
+	share, p.share = p.share, nil
 	return share
 }
 
@@ -134,7 +137,8 @@ func (w *Worker) openPreparedShare(list *workFile, slice decrypt.Slice) *prepare
 	defer w.mutex.Unlock()
 	key := roundrecord.Slice{Start: slice.Start, End: slice.End}
 	if list.preparedShares[key] == nil {
-		list.preparedShares[key] = new(preparedShare)
+		taken, setTaken := context.WithCancel(context.Background())
+		list.preparedShares[key] = &preparedShare{taken: taken, setTaken: setTaken}
 	}
 	return list.preparedShares[key]
 }
@@ -150,8 +154,11 @@ func (t rangeTask) prepareShare(ctx context.Context, request sliceRequest) (pool
 	return pool.Empty{}, t.runInBackground(ctx, list, columnSize, func(ctx context.Context) {
 		prepared.mutex.Lock()
 		defer prepared.mutex.Unlock()
-		if !prepared.isTaken && prepared.share == nil {
-			// After an error, writeShare does the work.
+		ctx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		defer context.AfterFunc(prepared.taken, cancel)()
+		if prepared.taken.Err() == nil && prepared.share == nil {
+			// After an error, writeShare does the rest of the work.
 			prepared.share, _ = keyShare.PrepareShare(ctx, slice, list.columns)
 		}
 	})

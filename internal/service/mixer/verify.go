@@ -7,6 +7,7 @@ import (
 	"petrel.example/petrel/internal/crypto/shuffle"
 	"petrel.example/petrel/internal/machine/cascade/gate"
 	"petrel.example/petrel/internal/machine/cascade/job"
+	"petrel.example/petrel/internal/platform/parallel"
 	"petrel.example/petrel/internal/pool"
 	"petrel.example/petrel/internal/roundrecord"
 	"petrel.example/petrel/protocol"
@@ -129,7 +130,8 @@ func (t rangeTask) verifyStage(ctx context.Context, request stageRequest) (pool.
 		stage.InputPoints, stage.OutputPoints = t.proof.InputPoints, t.proof.OutputPoints
 	}
 	t.mutex.Unlock()
-	err = t.openVerifier(key, request.Verifier).AddStage(t.withLowPriority(ctx, verifierNiceness), stage)
+	ctx = parallel.WithBusyCount(t.withLowPriority(ctx, verifierNiceness), &t.proofThreadCount)
+	err = t.openVerifier(key, request.Verifier).AddStage(ctx, stage)
 	return pool.Empty{}, rejectInvalidStage(err)
 }
 

@@ -55,6 +55,8 @@ type Worker struct {
 	fetches    sync.Map // From pool.JobID to *runningFetch.
 	// pipelineStages has the *pipelineStage of each running shuffle and combination as a key.
 	pipelineStages sync.Map
+	// proofThreadCount is the number of threads that are making or verifying a proof. They never wait for a peer.
+	proofThreadCount atomic.Int64
 	// Tasks take the next two mutexes in a different order on each worker, so none exchanges while it holds one.
 	//
 	// backgroundMutex runs short background tasks in turn. Together, their threads
@@ -216,6 +218,6 @@ func (t rangeTask) runInBackground(ctx context.Context, input *workFile, end int
 	}
 	t.backgroundMutex.Lock()
 	defer t.backgroundMutex.Unlock()
-	compute(t.withLowPriority(ctx, backgroundNiceness))
+	compute(t.withSpareCores(ctx))
 	return nil
 }

@@ -62,6 +62,9 @@ func (d *Decryption) PlanEncryptedShares() {
 			d.planEncryption(s)
 		}
 	}
+	if d.chain.RowCount >= minIdleShareRowCount {
+		PlanPreparedShares(d.Env, d.Work, d.chain.Order, d.chain.GetFile(job.ListFile))
+	}
 }
 
 func (d *Decryption) findEncryption(s *sliceRun) *workspace.Task {

@@ -29,8 +29,8 @@ func getPreparationKey(lastList job.File, index int) workspace.TaskKey {
 	return workspace.TaskKey{Kind: workspace.PrepareShareTask, File: job.File{Scope: lastList.Scope, Slice: index}}
 }
 
-// PlanPreparedShares computes this operator's default shares of lastList while the cascade runs. If time is left,
-// it goes on with the other slices, one at a time. A slow operator causes both that idle time and the need for them.
+// PlanPreparedShares computes this operator's default shares of lastList on spare cores. If time is left, it
+// goes on with the other slices, one at a time. A slow operator causes both that idle time and the need for them.
 func PlanPreparedShares(env *machine.Env, work *workspace.Workspace, order []int, lastList job.File) {
 	rows := recordlog.ListSlices(lastList.RowCount, len(order))
 	planSlice := func(index int) (isDone bool) {

@@ -191,7 +191,7 @@ func (w *Workspace) FindTask(key TaskKey) *Task { return w.taskByKey[key] }
 func (w *Workspace) ListTasks() []*Task { return w.tasks }
 
 // IsProving reports whether the own proof is being computed. Every operator waits
-// for it, so no preloading, share or verification runs beside it.
+// for it, so no verification runs beside it, and other work only on spare cores.
 func (w *Workspace) IsProving() bool {
 	return slices.ContainsFunc(w.tasks, func(t *Task) bool { return t.Key.Kind == ProveTask && t.IsRunning() })
 }
