@@ -29,3 +29,29 @@ The five fastest operators make nine shares each either way, so a larger fixed n
   only once the round loaded their host. New weights also move the rows that intake has already placed. Not built.
 - **A sample sort** for the IDs and outputs took 0.50 to 0.57 s for 6,000,000 keys on eight busy cores, against 0.65 s for the merge sort. Mispredicted comparisons dominate both, so it was not kept.
   Reading a block of IDs before assigning their rows cut the input set's CPU time from 2.9-3.3 s to 2.4-2.8 s for 2,000,000 rows.
+
+## What R4 showed afterwards
+
+[pool-full-size.md](pool-full-size.md) has the rounds. No worker's link rate fell below its start again, at up to 60% stolen.
+
+| Seen | Change | Its own gain |
+|---|---|---|
+| A column's exchange took 0.3 to 0.45 s and its write 0.1 to 0.35 s, in turn. | They are two stages of the pipeline. | At 6,000,000 rows the first shuffler's columns left 0.40 s apart, against 0.51 s on other hosts before. None at 750,000: see below. |
+| A fast worker idled for 3 s during its proof, while the exchange of column B shared the link with eight downloads, and for 2 s before its gate. Extra shares then took 4 s after the fifth gate. | Shares are prepared on the cores that proving and verifying leave. An interrupted preparation keeps its segments. | |
+| A slow shuffler received 190 MB/s of other files while it still had three columns to shuffle. | Those downloads wait for the end of its shuffle, and not of its input. | |
+
+**TCP was not the cause of slow hops.** Sixteen rounds of 750,000 rows ran on one network, with the variant changing each round. Seconds from cutoff to publication:
+
+| Variant | Rounds | Mean |
+|---|---|---|
+| BBR; exchange and write in turn | 9.23, 9.20, 9.69, 7.84 | 9.0 |
+| BBR; pipelined | 9.29, 9.08, 8.31, 8.36 | 8.8 |
+| CUBIC; pipelined | 8.11, 9.92, 7.96, 9.34 | 8.8 |
+| BBR restarted twice a second, and 1 MiB unsent in place of 128 KiB; pipelined | 9.52, 9.83, 7.78, 8.58 | 8.9 |
+
+The stolen time explains more: the four rounds whose worst worker lost at most 17% took 7.8 to 8.1 s, and the six with over 40% took 8.3 to 9.9 s. The transport stays as it was.
+
+**The coordinator's machine** used 4% more CPU time in its worker than the others, so a smaller range for it was not built.
+
+**Moving verification to a faster worker** would send 96 bytes a row for 2.7 µs of work. On these machines the sender pays about 0.7 µs for that, and the link is needed for proofs
+at the same time. We estimate 2 s of 45, for a second path through the verifier. Not built.

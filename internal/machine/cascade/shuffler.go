@@ -66,7 +66,7 @@ func (s *shuffler) planOwnStage() {
 		}
 		t.Inputs, t.Outputs = []job.File{input}, []job.File{output, columnA}
 		s.timeline.Record(timeline.EventShuffleStarted, s.env.Self, output.Scope)
-		if s.isReceivingLongList() { // Intake has left no time for it before the cutoff.
+		if s.isShufflingLongList() { // Intake has left no time for it before the cutoff.
 			s.env.Start(job.WarmUp{Peers: []int{input.Operator}})
 		}
 		return job.Shuffle{Task: t.Task, Input: input, Output: output, ColumnA: columnA}
@@ -101,12 +101,12 @@ func (s *shuffler) planOwnInput(input job.File, parent *recordlog.LinkedStage) b
 // From minLongListRowCount rows on, the columns A of several senders outlast a router's queue.
 const minLongListRowCount = 200_000
 
-// isReceivingLongList reports whether other downloads would cost the list that this operator
-// shuffles its share of the link, and lost packets.
-func (s *shuffler) isReceivingLongList() bool {
+// isShufflingLongList reports whether other downloads would cost the list that this operator
+// shuffles its share of the link, and lost packets. On a slow machine they would also take the shuffle's cores.
+func (s *shuffler) isShufflingLongList() bool {
 	index := slices.Index(s.attempt.Order, s.env.Self)
 	return s.input.RowCount >= minLongListRowCount && index >= max(s.attempt.CountStages(), 1) &&
-		!s.work.IsHeld(s.attempt.Lists[index])
+		!s.work.IsHeld(s.attempt.Lists[index+1])
 }
 
 // planPrefetch starts the transfers and computations that need no signed chain.
@@ -114,12 +114,12 @@ func (s *shuffler) planPrefetch() {
 	a, stages := &s.attempt, s.attempt.Last.GetLineage()
 	last := a.GetLastList()
 	s.downloads.Request(transfer.Download{File: last, Origin: last.Operator, Relay: s.relays.FindRelay(last.Operator, 0),
-		IsFirstColumnOnly: s.isReceivingLongList()})
+		IsFirstColumnOnly: s.isShufflingLongList()})
 	s.relays.PlanBypasses()
 	files := []job.File{a.Lists[0], last}
 	// A shuffler's link is free for its column A once its successor has signed.
 	for _, stage := range stages[:max(len(stages)-1, 0)] {
-		if !s.isReceivingLongList() {
+		if !s.isShufflingLongList() {
 			s.downloads.RequestFromProducer(stage.GetFile(job.ColumnAFile))
 		}
 		files = append(files, stage.GetFile(job.ColumnAFile))
