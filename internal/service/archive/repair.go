@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"os"
 	"time"
 
@@ -66,7 +67,9 @@ func (a *Archive) isIntact(stored *record, name string) (bool, error) {
 func (a *Archive) RepairLists(round uint64) (isRetained bool, err error) {
 	stored, err := a.readRecord(round)
 	if isDamage(err) || err == nil && !stored.isCertified() {
-		a.logFailure("an archived record is damaged", round, err)
+		if !errors.Is(err, fs.ErrNotExist) { // A new disk lacks the record of every round that it has skipped.
+			a.logFailure("an archived record is damaged", round, err)
+		}
 		stored, err = a.restoreRecord(round)
 	}
 	if err != nil {

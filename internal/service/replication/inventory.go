@@ -51,9 +51,10 @@ func (s *Service) getReplicaCounts() *replicaCounts {
 // countPendingLists returns the number of rounds whose header, input IDs or outputs may still
 // have to be fetched. These outlast the transcript, so no inventory covers them.
 func (s *Service) countPendingLists(contents *archive.Contents) uint64 {
-	return contents.UnscannedRound + s.listQueue.countRepairable(func(round uint64) bool {
+	queuedCount := s.listQueue.countRepairable(func(round uint64) bool {
 		return round > contents.UnscannedRound && archive.HasRound(contents.MissingRounds, round)
 	})
+	return min(contents.UnscannedRound+queuedCount, contents.LatestRound)
 }
 
 func buildInventory(contents *archive.Contents) inventory {
