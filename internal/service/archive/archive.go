@@ -145,9 +145,9 @@ type Archive struct {
 	// The rounds up to unscannedRound have not been looked at yet, and count as missing.
 	missingRounds  RoundSet
 	unscannedRound uint64
-	// unreachableRounds count as missing too, but need no repair.
-	unreachableRounds RoundSet
-	contents          *Contents // Nil after a change of what it derives from.
+	// The rounds on absent workers and in a failed bucket count as missing too, but need no repair.
+	unreachableRounds, offlineRounds RoundSet
+	contents                         *Contents // Nil after a change of what it derives from.
 	// firstRetainedRound starts at loadFirstRetainedRound. The first scan lowers it to the oldest stored transcript.
 	firstRetainedRound uint64
 	prunableBytes      map[uint64]int64 // By round. Empty without a retention.

@@ -29,16 +29,18 @@ type backlog struct {
 	waiting RoundSet
 	running uint64 // The round that is being worked on, or 0.
 	err     error
+	// failureTime is when the first attempt since the last success has failed, or zero.
+	failureTime time.Time
 }
 
 func newBacklog() *backlog { return &backlog{added: make(chan struct{}, 1)} }
 
-func (b *backlog) addRound(round uint64) { b.addRounds(getRoundExtent(round)) }
+func (b *backlog) addRound(round uint64) { b.addRounds(NewRoundSet(round)) }
 
-func (b *backlog) addRounds(rounds extent.Extent) {
+func (b *backlog) addRounds(rounds RoundSet) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	b.waiting = b.waiting.Add(rounds)
+	b.waiting = addRounds(b.waiting, rounds)
 	select {
 	case b.added <- struct{}{}:
 	default:
@@ -73,7 +75,7 @@ func (b *backlog) takeRound(newestTaken, lastTaken uint64) uint64 {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	if len(b.waiting) == 0 {
-		b.err = nil
+		b.err, b.failureTime = nil, time.Time{}
 		return 0
 	}
 	candidates := b.waiting.Intersect(extent.NewSet(0, int64(lastTaken)))
@@ -91,7 +93,19 @@ func (b *backlog) finishRound(err error) {
 	if err != nil {
 		setMembership(&b.waiting, b.running, true)
 	}
+	if err == nil {
+		b.failureTime = time.Time{}
+	} else if b.failureTime.IsZero() {
+		b.failureTime = time.Now()
+	}
 	b.running, b.err = 0, err
+}
+
+// hasFailedFor reports whether every attempt has failed for duration.
+func (b *backlog) hasFailedFor(duration time.Duration) bool {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	return !b.failureTime.IsZero() && time.Since(b.failureTime) >= duration
 }
 
 // runBacklog calls work for each round of rounds, again after a failure, until the archive is closed.

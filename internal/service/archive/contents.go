@@ -20,10 +20,7 @@ func (a *Archive) GetContents() *Contents {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	if a.contents == nil {
-		missingRounds := slices.Clone(a.missingRounds)
-		for _, rounds := range a.unreachableRounds {
-			missingRounds = missingRounds.Add(rounds)
-		}
+		missingRounds := addRounds(addRounds(slices.Clone(a.missingRounds), a.unreachableRounds), a.offlineRounds)
 		a.contents = &Contents{
 			a.latestRound, a.firstRetainedRound, a.unscannedRound,
 			missingRounds, a.config.Retention == 0,

@@ -17,6 +17,14 @@ func NewRoundSet(rounds ...uint64) (set RoundSet) {
 	return set
 }
 
+// addRounds returns the union of both sets. Like append, it may modify rounds.
+func addRounds(rounds, added RoundSet) RoundSet {
+	for _, e := range added {
+		rounds = rounds.Add(e)
+	}
+	return rounds
+}
+
 // HasRound reports whether rounds contains round.
 func HasRound(rounds RoundSet, round uint64) bool { return rounds.Contains(getRoundExtent(round)) }
 

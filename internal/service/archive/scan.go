@@ -34,6 +34,7 @@ func (a *Archive) scanRounds() {
 	summaries := rate.Sometimes{Interval: summaryInterval}
 	// The random start lets frequent restarts cover all rounds.
 	for round := rand.Uint64N(a.config.PublishedRound + 1); a.sleep(scanInterval); {
+		a.updateOfflineRounds()
 		summaries.Do(a.storeSummary)
 		a.rescanUnreachableRounds()
 		latestRound := a.GetLatestRound()

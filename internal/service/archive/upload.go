@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"os"
 	"slices"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -22,6 +23,8 @@ const (
 	LocalRoundCount = 3
 	// maxConcurrentUploads hides the latency of the requests for small files.
 	maxConcurrentUploads = 16
+	// bucketTimeout is how long uploads must fail before the rounds in the bucket stop counting as copies.
+	bucketTimeout = 10 * time.Minute
 )
 
 var errRecordChanged = errors.New("the round was repaired or pruned during its upload")
@@ -29,13 +32,32 @@ var errRecordChanged = errors.New("the round was repaired or pruned during its u
 // SetBucket makes the archive move all but its latest rounds to bucket, in the background.
 func (a *Archive) SetBucket(bucket *Bucket) {
 	if previous := a.bucket.Swap(bucket); previous == nil {
-		a.uploads.addRounds(extent.Extent{Start: 1, End: max(1, int64(a.GetLatestRound())+1-LocalRoundCount)})
+		a.uploads.addRounds(a.listOldRounds())
 	}
 }
 
 // GetUploadStatus returns the rounds that should be in the bucket and are not. The bucket is nil if there is none.
 func (a *Archive) GetUploadStatus() (*Bucket, BacklogStatus) {
 	return a.bucket.Load(), a.uploads.getStatus()
+}
+
+// updateOfflineRounds marks the uploaded rounds while the bucket fails. Its credentials may have been revoked,
+// or the bucket deleted, and peers prune their own copies on the strength of this one.
+func (a *Archive) updateOfflineRounds() {
+	var offlineRounds RoundSet
+	if a.uploads.hasFailedFor(bucketTimeout) {
+		offlineRounds = a.listOldRounds().Subtract(a.uploads.listRounds())
+	}
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	if !slices.Equal(offlineRounds, a.offlineRounds) {
+		a.offlineRounds, a.contents = offlineRounds, nil
+	}
+}
+
+// listOldRounds returns the rounds that belong in the bucket.
+func (a *Archive) listOldRounds() RoundSet {
+	return extent.NewSet(1, max(1, int64(a.GetLatestRound())+1-LocalRoundCount))
 }
 
 // findBucket returns the bucket that has those files of stored that the round's directory lacks, or nil.

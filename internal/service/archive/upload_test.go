@@ -2,6 +2,7 @@ package archive_test
 
 import (
 	"bytes"
+	"errors"
 	"io/fs"
 	"net/http"
 	"os"
@@ -199,5 +200,21 @@ func TestPruningDeletesObjectsButTheLists(t *testing.T) {
 		if count := a.downloadCount.Load(); count > 0 {
 			t.Errorf("%d downloads, expected the lists to come from the bucket", count)
 		}
+	})
+}
+
+func TestRoundsInAFailedBucketStopCountingAsCopies(t *testing.T) {
+	archivetest.RunInBubble(t, func(t *testing.T) {
+		a := newBucketArchive(t).useBucket()
+		a.RequireError(errors.Join(os.Rename(a.location, a.location+"2"), os.WriteFile(a.location, nil, 0o644)), nil)
+		a.RequireError(a.StoreInputIndex(3, []byte("nodes")), nil) // It needs an upload, as each new round does.
+		time.Sleep(11 * time.Minute)
+		synctest.Wait()
+		if missing := a.GetContents().MissingRounds; !slices.Equal(missing, archive.NewRoundSet(1, 2)) {
+			t.Errorf("rounds %v count as missing, expected 1 and 2", missing)
+		}
+		a.RequireOpenError(1, roundrecord.ListFile, archive.ErrUnreachable)
+		a.RequireError(errors.Join(os.Remove(a.location), os.Rename(a.location+"2", a.location)), nil)
+		a.expectUploaded(false)
 	})
 }
