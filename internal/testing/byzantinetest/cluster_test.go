@@ -73,6 +73,14 @@ func startCluster(t *testing.T) *cluster { return startClusterWith(t, malicious)
 
 // startClusterWith is startCluster with other malicious operators. Each of pooled has two workers.
 func startClusterWith(t *testing.T, malicious []int, pooled ...int) *cluster {
+	return startClusterIn(t, testnet.New, malicious, pooled...)
+}
+
+// startClusterIn is startClusterWith for a network that newNetwork creates.
+func startClusterIn(
+	t *testing.T, newNetwork func(int, ...func(*protocol.NetworkProposal)) *testnet.Network, malicious []int,
+	pooled ...int,
+) *cluster {
 	clustertest.SkipUnlessSampled(t)
 	if len(pooled) == 0 { // A round with several ranges needs all cores.
 		t.Parallel()
@@ -83,7 +91,7 @@ func startClusterWith(t *testing.T, malicious []int, pooled ...int) *cluster {
 	c.honest = slices.DeleteFunc(testnet.ListOperators(operatorCount), func(index int) bool { return slices.Contains(malicious, index) })
 	basePort := clustertest.ReservePorts(t)
 	formatAddress := func(offset int) string { return fmt.Sprintf("127.0.0.1:%d", basePort+offset) }
-	c.network = testnet.New(operatorCount, func(proposal *protocol.NetworkProposal) {
+	c.network = newNetwork(operatorCount, func(proposal *protocol.NetworkProposal) {
 		proposal.RoundDuration, proposal.MaxMessageDelay, proposal.ReleaseDelay = time.Hour, 250*time.Millisecond, 500*time.Millisecond
 		proposal.MaxRoundSize = 10 * largeRowCount
 		for i := range proposal.Operators {

@@ -80,16 +80,20 @@ func (c *cluster) checkShares(round *verifiedRound) {
 				}
 				if stages[chain].Round == round.Header.Round && !isChecked[chain] {
 					isChecked[chain] = true
-					c.checkChain(index, stages[chain], stages, round.inputList)
+					c.checkChain(index, stages[chain], stages, round)
 				}
 			}
 		}
 	}
 }
 
-// checkChain verifies each shuffle from last back to inputList. It does not use
+// checkChain verifies each shuffle from last back to the inputs of round. It does not use
 // roundrecord.CheckChain or CheckProofLinks, which are part of the gate under test.
-func (c *cluster) checkChain(sharer int, last roundrecord.Stage, stages map[protocol.Hash]roundrecord.Stage, inputList []byte) {
+func (c *cluster) checkChain(
+	sharer int, last roundrecord.Stage, stages map[protocol.Hash]roundrecord.Stage, round *verifiedRound,
+) {
+	keyID, _ := round.Header.FindKeyID(round.Header.Round)
+	key, inputList := cryptotest.Must(roundrecord.DeriveKey(c.network.Network, keyID, round.Records.Key)), round.inputList
 	proofs := map[int]roundrecord.ShuffleProof{}
 	for _, record := range c.listRecords() {
 		if record.Proof != nil && record.Proof.Chain == last.ID() {
@@ -100,7 +104,7 @@ func (c *cluster) checkChain(sharer int, last roundrecord.Stage, stages map[prot
 	openColumn := func(hash protocol.Hash) *elgamal.Columns {
 		return elgamal.NewColumns(bytes.NewReader(contents[hash]), last.RowCount, 1)
 	}
-	verifier := shuffle.NewVerifier(c.network.Committee.GetPublicKey(), last.GetChain(c.network.ID), partition.NewWhole(last.RowCount),
+	verifier := shuffle.NewVerifier(key.Committee.GetPublicKey(), last.GetChain(c.network.ID), partition.NewWhole(last.RowCount),
 		cryptotest.OpenColumns(inputList), cryptotest.OpenColumns(contents[last.OutputList]))
 	var shufflers machine.OperatorSet
 	var firstList protocol.Hash
