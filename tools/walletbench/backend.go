@@ -110,7 +110,8 @@ func (b *bench) timeTypeScriptBackend(ctx context.Context, database string,
 	}
 	defer os.Remove(path)
 	command := b.newProgramCommand(ctx, database,
-		"node", "sdk/typescript/bench/wallet-backend.js", path, fmt.Sprint(*callerCount), fmt.Sprint(*requestRate))
+		"node", "sdk/typescript/bench/wallet-backend.js", path, fmt.Sprint(*callerCount), fmt.Sprint(*requestRate),
+		fmt.Sprint(*processCount))
 	command.Stdout = nil
 	output, err := command.Output()
 	if err != nil {

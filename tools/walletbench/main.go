@@ -37,10 +37,11 @@ var (
 		"the workers to time: go, callback (one statement for each output), "+
 			"typescript, or the path of a program that takes PETREL_NETWORK and DATABASE_URL",
 	)
-	backendName = pflag.String("backend", "go", "the back end to time: go or typescript")
-	repeatCount = pflag.Int("repeat", 1, "the number of times to run the verification and each worker")
-	callerCount = pflag.Int("callers", 4000, "the most requests that the back end has open")
-	requestRate = pflag.Int(
+	backendName  = pflag.String("backend", "go", "the back end to time: go or typescript")
+	processCount = pflag.Int("backend-processes", 1, "the number of processes of the TypeScript back end")
+	repeatCount  = pflag.Int("repeat", 1, "the number of times to run the verification and each worker")
+	callerCount  = pflag.Int("callers", 4000, "the most requests that the back end has open")
+	requestRate  = pflag.Int(
 		"rate",
 		0,
 		"requests a second to the back end (default: each caller sends when it is answered)",
@@ -88,9 +89,10 @@ func main() {
 		err = fmt.Errorf("--backend is %q, expected go or typescript", *backendName)
 	case *roundNumber != 1 && *networkPath == "":
 		err = errors.New("--round needs --network")
-	case pflag.NArg() > 0 || len(*workerNames) == 0 || min(*rowCount, *repeatCount, *callerCount) < 1 ||
+	case pflag.NArg() > 0 || len(*workerNames) == 0 || min(*rowCount, *repeatCount, *callerCount, *processCount) < 1 ||
 		*databaseDelay < 0:
-		err = errors.New("expected no argument, a --worker, and positive values of --rows, --repeat and --callers")
+		err = errors.New("expected no argument, a --worker, and positive values of --rows, --repeat, --callers " +
+			"and --backend-processes")
 	default:
 		err = runBenchmark(ctx)
 	}

@@ -11,6 +11,7 @@ import (
 	"fmt"
 	"log"
 	"os"
+	"time"
 
 	_ "github.com/jackc/pgx/v5/stdlib"
 
@@ -104,6 +105,7 @@ func runChild(ctx context.Context, role string) error {
 		}
 	}
 	if role == verifierName {
+		printStartTime()
 		return verifyRound(ctx, client.New(network, options.Client), options.Client.VerifierPool)
 	}
 	options.OnSettlement = func(protocol.Header, uint64) error { // A later round can have inputs without a charge.
@@ -119,15 +121,20 @@ func runChild(ctx context.Context, role string) error {
 		if err != nil {
 			return err
 		}
+		printStartTime()
 		return payout.Run(ctx, network, store, options)
 	}
 	outbox, err := sqlstore.OpenOutbox(ctx, db, sqlstore.PostgreSQL)
 	if err != nil {
 		return err
 	}
+	printStartTime()
 	go outbox.RunPayments(ctx, creditAccounts, logError)
 	return payout.Run(ctx, network, outbox, options)
 }
+
+// printStartTime marks how far a program that follows the rounds has come before a publication.
+func printStartTime() { fmt.Println(time.Now().UnixMilli()) }
 
 func verifyRound(ctx context.Context, petrel *client.Client, pool *transcript.Pool) error {
 	round, err := petrel.GetRound(ctx, *roundNumber)

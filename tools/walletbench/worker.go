@@ -10,6 +10,7 @@ import (
 	"os"
 	"os/exec"
 	"slices"
+	"strconv"
 	"strings"
 	"syscall"
 	"time"
@@ -22,9 +23,12 @@ const (
 	pollInterval   = 10 * time.Millisecond
 )
 
-// runResult is one run of the verifier or of a worker. Each time counts from the start of its process.
+// runResult is one run of the verifier or of a worker.
 type runResult struct {
 	Program string `json:"program"`
+	// StartupSeconds is the time in which the process loads its code and the network file, and opens its store. The other
+	// times count from its end, before the program's first request. It is 0 for a program that prints no start time.
+	StartupSeconds float64 `json:"startup_seconds"`
 	// Seconds ends with the verification, or with the commit that makes the round payable.
 	Seconds float64 `json:"seconds"`
 	// PaySeconds ends when the wallet has made every payment, and OutcomeSeconds when every charge is published.
@@ -36,10 +40,11 @@ type runResult struct {
 
 func (r runResult) String() string {
 	if r.Program == verifierName {
-		return fmt.Sprintf("verified in %.2f s", r.Seconds)
+		return fmt.Sprintf("started in %.2f s, then verified in %.2f s", r.StartupSeconds, r.Seconds)
 	}
-	return fmt.Sprintf("%s: settled in %.2f s, %d paid in %.2f s, outcomes recorded in %.2f s, %d MiB",
-		r.Program, r.Seconds, r.PaidCount, r.PaySeconds, r.OutcomeSeconds, r.MaxRSSBytes>>20)
+	return fmt.Sprintf(
+		"%s: started in %.2f s, then settled in %.2f s, %d paid in %.2f s, outcomes recorded in %.2f s, %d MiB",
+		r.Program, r.StartupSeconds, r.Seconds, r.PaidCount, r.PaySeconds, r.OutcomeSeconds, r.MaxRSSBytes>>20)
 }
 
 func findMedianRun(runs []runResult, program string) runResult {
@@ -76,10 +81,13 @@ func (b *bench) newProgramCommand(ctx context.Context, database string, argument
 // timeProgram runs the verifier, or a worker until it has paid inputCount outputs.
 func (b *bench) timeProgram(ctx context.Context, name string, inputCount int) (result runResult, err error) {
 	result.Program = name
+	var output strings.Builder
 	if name == verifierName {
-		start := time.Now()
-		err := b.newCommand(ctx, name).Run()
+		command, start := b.newCommand(ctx, name), time.Now()
+		command.Stdout = &output
+		err := command.Run()
 		result.Seconds = time.Since(start).Seconds()
+		result.separateStartup(start, output.String())
 		return result, err
 	}
 	if err := b.createDatabase(ctx, runDatabase, chargedDatabase); err != nil {
@@ -93,6 +101,7 @@ func (b *bench) timeProgram(ctx context.Context, name string, inputCount int) (r
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	command, start := b.newCommand(ctx, name), time.Now()
+	command.Stdout = &output
 	if err := command.Start(); err != nil {
 		return result, err
 	}
@@ -110,7 +119,20 @@ func (b *bench) timeProgram(ctx context.Context, name string, inputCount int) (r
 	err = cmp.Or(context.Cause(ctx), err)
 	cancel(nil)
 	<-hasExited
+	result.separateStartup(start, output.String())
 	return result, err
+}
+
+// separateStartup takes the result of printStartTime from the output of a process that began at start.
+func (r *runResult) separateStartup(start time.Time, output string) {
+	milliseconds, err := strconv.ParseInt(strings.TrimSpace(output), 10, 64)
+	if err != nil {
+		return
+	}
+	r.StartupSeconds = time.UnixMilli(milliseconds).Sub(start).Seconds()
+	for _, seconds := range []*float64{&r.Seconds, &r.PaySeconds, &r.OutcomeSeconds} {
+		*seconds = max(*seconds-r.StartupSeconds, 0)
+	}
 }
 
 // watchProgress takes the times from the database, so that they mean the same for every worker.

@@ -14,6 +14,7 @@ function creditAccounts(query, { outputs, refunds }) {
   return query("INSERT INTO entries SELECT unnest($1::text[]), 1", [recipients.concat(refunds.map(({ account }) => account))]);
 }
 
+console.log(Date.now()); // A worker that follows the rounds has come this far before a publication.
 await Promise.all([
   runPayoutLoop(client, store, { verifyRound: createNativeVerifier({ executable: PETREL_EXECUTABLE }) }),
   store.runPayments(creditAccounts, { onError: console.error }),
