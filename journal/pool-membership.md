@@ -115,7 +115,8 @@ For the limit on time, three idle operators ran on three cores, with one process
 The pool was ahead in five of the six pairs, and by 30% in the median. Both use the same self-test, which other programs disturbed, so this does not show equality. It needs a run on idle machines.
 
 The self-test has since got more rows. `TestOneMachineAcceptsRoundsAsLargeAsAnEqualPool` runs both variants side by side, and requires the single process to reach 0.9 of the pool.
-Its first run gave 641,107 and 639,604 rows. Admission and withdrawal use only that measured time and the memory. The number of workers still divides the rows for each link, which only shortens waits.
+Its first run gave 641,107 and 639,604 rows. Its second, on saturated cores, **failed** its upper bound of 1.25, with 920,753 and 683,698: each figure is the luckiest sample.
+The bounds are unchanged, but the test now needs `-idle-cores`. Every run has the deterministic scenario "one large machine mixes 6,000,000 rows like an equal pool", which takes 44.5 s with nine shuffles. Admission and withdrawal use only that measured time and the memory. The number of workers still divides the rows for each link, which only shortens waits.
 
 After a loss, the kept self-test was scaled by the number of workers. A pool of 32 and 2 cores that lost the larger worker would have claimed 17 cores for up to 30 minutes. It is now scaled by the cores.
 

@@ -2,6 +2,7 @@ package workertest
 
 import (
 	"errors"
+	"flag"
 	"fmt"
 	"testing"
 
@@ -34,8 +35,13 @@ func TestCapacityFollowsTheMemoryOfAllMachines(t *testing.T) {
 	}
 }
 
-// The self-tests need idle cores, so this test is not parallel. Each keeps its fastest sample, so both capacities only grow.
+var hasIdleCores = flag.Bool("idle-cores", false, "runs the tests that compare speeds, and so need a machine without other load")
+
+// Each self-test keeps its fastest sample, so both capacities only grow.
 func TestOneMachineAcceptsRoundsAsLargeAsAnEqualPool(t *testing.T) {
+	if !*hasIdleCores {
+		t.Skip("needs -idle-cores")
+	}
 	single := clustertest.NewCluster(t, 3, clustertest.NewParameters())
 	single.StartOperators(1, 2, 3)
 	pools := clustertest.NewCluster(t, 3, clustertest.NewParameters(), 2)

@@ -187,6 +187,8 @@ func restoreSnapshot(v *victim) func() {
 	v.FindProcess(v.id).Kill()
 	v.deleteData()
 	runProgram(v.T, 0, "cp", "-a", v.snapshotPath+"/.", v.getDataPath())
+	// A later power loss must not take the restored files too.
+	runProgram(v.T, 0, "find", v.getDataPath(), "-type", "f", "-exec", "sync", "{}", "+")
 	v.startProcess()
 	return func() {}
 }
