@@ -8,7 +8,6 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
-	"runtime"
 	"time"
 
 	"petrel.example/petrel/internal/crypto/partition"
@@ -16,6 +15,7 @@ import (
 	"petrel.example/petrel/internal/failover"
 	"petrel.example/petrel/internal/fetch"
 	"petrel.example/petrel/internal/handover"
+	"petrel.example/petrel/internal/platform/parallel"
 	"petrel.example/petrel/internal/pool"
 	"petrel.example/petrel/internal/pool/lan"
 	"petrel.example/petrel/protocol"
@@ -23,7 +23,7 @@ import (
 )
 
 // ServeWorker makes this process a worker for every caller that has the secret of p, until ctx ends. It closes
-// listener. The worker keeps no state, and its share of a round is in proportion to GOMAXPROCS.
+// listener. The worker keeps no state, and its share of a round is in proportion to its cores.
 func (p *Pool) ServeWorker(ctx context.Context, listener net.Listener, logger *slog.Logger) {
 	context.AfterFunc(ctx, func() { listener.Close() })
 	httpClient := fetch.NewHTTPClient(fetch.NewTransport())
@@ -42,7 +42,7 @@ func (p *Pool) ServeWorker(ctx context.Context, listener net.Listener, logger *s
 			return lan.Admission{}, fmt.Errorf("the caller has version %d of the workers' protocol, expected %d: "+
 				"run one release on all machines", greeting.Version, poolVersion)
 		}
-		return lan.Admission{Reply: min(runtime.GOMAXPROCS(0), partition.MaxWeight), Use: serveConnection}, nil
+		return lan.Admission{Reply: parallel.CountWorkers(partition.MaxWeight), Use: serveConnection}, nil
 	})
 }
 

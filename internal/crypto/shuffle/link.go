@@ -83,6 +83,7 @@ func (c *projectedChain) checkLinks(ctx context.Context, links []link) error {
 // checkLink checks the producer's output claim and the consumer's input claim, with
 // one pass over the list if both hold.
 func (c *projectedChain) checkLink(ctx context.Context, l link) error {
+	defer l.releaseClaims()
 	hasOutputClaim, hasInputClaim := l.producer != nil && !l.producer.IsTrusted, l.consumer != nil && !l.consumer.IsTrusted
 	if hasOutputClaim && hasInputClaim {
 		seed, err := c.part.DrawSeed(ctx, l.step+"/weight")
@@ -111,6 +112,16 @@ func (c *projectedChain) checkLink(ctx context.Context, l link) error {
 		}
 	}
 	return nil
+}
+
+// releaseClaims frees the claims on the list of l, which no other link reads. Each holds four bytes for each row.
+func (l link) releaseClaims() {
+	if l.producer != nil {
+		l.producer.outputClaim = nil
+	}
+	if l.consumer != nil {
+		l.consumer.inputClaim = nil
+	}
 }
 
 // evaluateClaim reports whether claim holds on the projection of the list of l. The
