@@ -94,6 +94,7 @@ Each file in [bugs/](bugs) records one bug: its finder, symptom, cause, fix, cos
 | [payout-loop](payout-loop.md) | Paying or refunding each withdrawal once |
 | [payout-outbox](payout-outbox.md) | Staged settlements, the outbox, grouped charges and purging |
 | [payout-typescript](payout-typescript.md) | The Go verifier in a Node.js worker, and the port of the outbox |
+| [verifier-pool](verifier-pool.md) | Verifying a round on several machines, and the input set in bounded memory |
 | [verified-outputs](verified-outputs.md) | Checking proofs before printing outputs |
 | [streamed-verification](streamed-verification.md) | Verifying a transcript while it downloads |
 | [monitor](monitor.md) | An auditor that keeps state between runs |

@@ -38,3 +38,26 @@ The authors' Go tests passed too. They crash the worker and the database at each
 | A huge label breaks the cast in the query for expiry | A parsed label is below 2^53. |
 
 Not tried: a failover to a standby during a settlement, a back end of 0.4.0 beside the new workers, and rounds of over 2,001 rows.
+
+## Second review
+
+Another model, which had written none of the store, tried again with restores, failovers and stale workers.
+
+| Finding | State |
+|---|---|
+| [After a restore, another worker's ranges hid a lost charge](../bugs/other-workers-ranges-hide-lost-charge.md). Run: two payments and the outcome `expired`, on both databases. | Fixed in both SDKs |
+| The Go loop dropped an error of the staging, finished the verification, and staged again. A lasting fault showed only then, and a short one never. | Fixed: it ends the loop at once, as in TypeScript |
+| The rollback guard stops the loop, but not `RunPayments`, which pays a restored outbox again. That is right for balances in the same database. Another system needs its idempotency keys. Read only. | The procedure now says so |
+
+`TestBooksBalanceAfterACrashAtEachStep/primary` is new. At each step it stops the synchronous standby, waits until a commit of the primary waits for it, deletes the primary, promotes the standby and copies a new one.
+The books balanced after 66 failovers during 1,979 charges. With 20,001 payments and 10,500 refunds, each of the three victims failed 71 times during about 15,000 charges, and they balanced too.
+
+| Suspicion, only read | Why it fails |
+|---|---|
+| A device repeats a purged charge | Its row is inserted, but the label is closed, so it is refused and deleted before the debit. |
+| A refused charge takes over a withdrawal key and then frees it | It takes only the key of an expired charge. |
+| A charge is added between the staging and the commit of an allowed uncharged input | The commit's upsert waits for it, and marks it published. |
+| After a restore, an abandonment gives the checkpoint a stale worker's `sequence` | The guard compares the consumed round as well. |
+
+Left: a restore, a fork and `AllowUnchargedInputs` together. The guard compares round numbers and not headers, so a stale worker could continue its branch on a store that another has taken to the same round of the other branch.
+Without that option, a repeated input stops it.

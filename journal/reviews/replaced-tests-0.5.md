@@ -66,9 +66,9 @@ Another model that wrote none of the changes compared these with 0de9c9d. It ran
 | Change | Verdict |
 |---|---|
 | The ledger's fault sequence | **Weaker, restored (run).** Two faults were active at once with one message, so the wallet's fault could pass for the store's. Each message now names its statement. The kill during a commit now hits a payment; `TestBooksBalanceAfterACrashAtEachStep` kills the other steps. |
-| The wallet's failed statements | **Weaker, partly restored (run).** `Abandon` fails at each statement again, which no test did with an outbox. `Run` does not: with the old assertion, it succeeds although statement 5 fails. A failed scan may be called again, which is the likely cause, but was not traced. `TestOutbox/FailedStatements` fails each statement of the staging, the commit and the recording. |
+| The wallet's failed statements | **Weaker, restored (run).** `Abandon` and `Run` fail at each statement again. `Run` had succeeded although statement 5 failed, because the loop repeated a failed staging. It now returns that error. |
 | `dumpTables` | **Weaker with an outbox, restored (run).** The comparison after a failed statement left out the three tables that now hold a settlement. |
-| The ledger's limit of 100 lines | **Weaker, not restored.** The Go program has 120 lines, and only the 82 of `main.go` are counted. The manual no longer states the limit. The TypeScript program is counted whole. |
+| The ledger's limit of 100 lines | **Weaker, restored (run).** The Go program had 120 lines, and only the 82 of `main.go` were counted. It has 99 now, the test counts every file, and the manual states the limit again. |
 | `TestOpenBugs/RefusedPayload` | Stricter for an outbox. A callback that refuses a payload still stops the loop: `TestSetAsideRounds/RefusedOutputs` asserts its error and no payment, and [the manual](../../docs/payouts.md#a-settlement-callback) says so. The bug is fixed only for wallets that change to an outbox. |
 | The two cases `WithoutHook`, and `FailedStatement` and `Savepoint` on SQLite | Removed behaviour: they ran through the guard for drivers without hooks. The refusal of such a driver is tested, and is in the changelog. With hooks, `ReturnedFailure`, `HandledConstraintError`, `RollbackAtEachStatement` and the set-aside tests still run on SQLite. |
 | A full SQLite file of 40 pages, not 20 | As strict. The schema is larger. The row of 1 MiB still exceeds the limit, and both errors are still asserted. |
