@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"crypto/ed25519"
 	"io"
 	"slices"
@@ -33,6 +34,7 @@ func newStreamSignaturesCommand() *cobra.Command {
 func signNextBatch(input io.Reader, output io.Writer) error {
 	var request struct {
 		NetworkID protocol.Hash `json:"network_id"`
+		KeyID     protocol.Hash `json:"key_id"` // Absent for the first key.
 	}
 	data, err := readSDKRequest(input, &request)
 	if err != nil {
@@ -45,7 +47,7 @@ func signNextBatch(input io.Reader, output io.Writer) error {
 		submissions = append(submissions, (*protocol.Submission)(encoded))
 	}
 	failures := map[int]string{}
-	for index, err := range protocol.VerifySubmissionProofs(request.NetworkID, submissions) {
+	for index, err := range protocol.VerifySubmissionProofs(cmp.Or(request.KeyID, request.NetworkID), submissions) {
 		if err == nil {
 			valid = append(valid, submissions[index])
 		} else {

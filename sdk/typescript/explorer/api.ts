@@ -19,6 +19,7 @@ export interface PublishedRound {
   round: number;
   header_hash: string;
   input_count: number;
+  key_lost?: boolean;
   shufflers: number[];
   skipped: number[];
   published_at: string;
@@ -45,6 +46,8 @@ export interface Status {
   peers: { operator: number; is_heard: boolean; is_suspected: boolean; is_recovering: boolean; is_ready: boolean; reason?: string }[];
   transcripts?: { backfill_count: number; under_replicated_count: number };
   evidence_count: number;
+  /** Absent unless the network has key epochs. */
+  key?: { first_label: number; next_id?: string; next_first_label: number };
 }
 
 /** The operator's view at one instant. */

@@ -109,9 +109,10 @@ export function renderOpenRound(snapshot: Snapshot): void {
   const size = round === status.open_round ? formatCount(status.open_round_size) : "–";
   const minSize = getMinSize(snapshot, round);
   const figures = { "Submissions so far": size, ...(minSize && { "Minimum size": formatCount(minSize) }), Cutoff: formatTime(cutoff) };
+  const keyFigures = status.key && { "Key since": `round ${status.key.first_label}` };
   setContent("open-round-title", isClosed ? "No open round" : `Round ${round} closes in`);
   setContent("countdown", isClosed ? "Closed" : formatCountdown(cutoff - now));
   (getElement("elapsed") as HTMLProgressElement).value = 1 - (cutoff - now) / duration;
-  setContent("open-round", createDescriptionList(isClosed ? { "Final cutoff": formatTime(cutoff) } : figures));
+  setContent("open-round", createDescriptionList(isClosed ? { "Final cutoff": formatTime(cutoff) } : { ...figures, ...keyFigures }));
   setContent("rules", ...createRules(snapshot, round));
 }

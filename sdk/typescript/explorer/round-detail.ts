@@ -24,7 +24,7 @@ function createDetail(snapshot: Snapshot, round: Round): HTMLElement[] {
     const delay = isOverdue(snapshot, round.round) ? [createNotice("warning", "Overdue.", describeDelay(snapshot))] : [];
     return [summary, ...delay, ...(round.timeline.length > 0 ? createTimeline(rows) : [])];
   }
-  if (round.input_count === 0) return [summary, createPlaceholder(describeEmptyRound(snapshot, round.round))];
+  if (round.input_count === 0) return [summary, createPlaceholder(describeEmptyRound(snapshot, round))];
   if (wasPresent(round) && shuffleCount > 0) return [summary, ...createTimeline(rows)];
   const cause = describeMissingTimes(snapshot, round);
   if (shuffleCount === 0) return [summary, createPlaceholder(`${cause} It does not hold the transcript that names the shufflers. Try another operator's page.`)];

@@ -7,7 +7,7 @@ import { type Content, createElement, createNotice, type Tone } from "./dom.js";
 import { formatCount, formatError, formatSentence, formatTime } from "./format.js";
 import { describeDelay, getPublicationDeadline, isOverdue } from "./progress.js";
 import { formatRoute } from "./rounds.js";
-import { getMinSize } from "./rules.js";
+import { getLastRound, getMinSize } from "./rules.js";
 
 export interface Verdict {
   createElement(snapshot: Snapshot): HTMLElement;
@@ -132,11 +132,15 @@ class SubmissionVerdict implements Verdict {
   }
 
   #describeWait(snapshot: Snapshot): Message {
-    const { network, status, finalRound, isStale } = snapshot;
+    const { network, status, isStale } = snapshot;
     if (isStale) return ["warning", "Status unknown.", "It was not published when this operator last answered. Ask another operator."];
     const label = getLabel(this.id);
     const nextRound = Math.max(label, this.#checkedRound + 1);
-    const lastRound = Math.min(label + 1, finalRound);
+    const lastRound = getLastRound(snapshot, label);
+    if (nextRound === label + 1 && lastRound === label && label < snapshot.finalRound) {
+      const proofTime = formatTime(getPublicationDeadline(snapshot, nextRound));
+      return ["warning", "No proof yet.", `Round ${label} was the last one of its key. The proof of the outcome follows by ${proofTime}.`];
+    }
     if (nextRound > lastRound) return ["warning", "No proof yet.", "Its rounds are over, but this operator shows no proof of the outcome. Ask another operator."];
     const cutoff = getCutoffTime(network, nextRound);
     const closure = `round ${nextRound}, which ${getTime(snapshot) < cutoff ? "closes" : "closed"} on ${formatTime(cutoff)}`;

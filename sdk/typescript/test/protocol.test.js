@@ -35,7 +35,7 @@ const evaluators = {
   },
 };
 
-for (const fileName of [...Object.keys(evaluators), "supermajority/networks", "supermajority/receipts"]) {
+for (const fileName of [...Object.keys(evaluators), "supermajority/networks", "supermajority/receipts", "key-epochs/networks"]) {
   const evaluate = evaluators[fileName.split("/").at(-1)];
   describe(`vectors/${fileName}.json`, () => {
     const vectors = readVectors(fileName);

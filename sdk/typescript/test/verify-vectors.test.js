@@ -19,6 +19,8 @@ for (const [file, threadedClasses] of [
   ["activation", []],
   ["transition", []],
   ["supermajority/transcripts", []],
+  ["key-epochs/transcripts", []],
+  ["key-epochs/activation", []],
   ["later-release", []],
   ["release-0.2.0/activation", []],
   ["release-0.2.0/operators", []],
@@ -33,6 +35,9 @@ for (const [file, threadedClasses] of [
       assert.deepEqual(await getVerdict(network, writeTranscript(context, name, vectors), options), expected);
     });
   for (const vector of vectors.cases) testVector("", vector, { threadCount: 1 });
+  for (const vector of vectors.cases.filter(({ name }) => name === "both labels under the second key")) {
+    testVector(" on worker threads", vector, { threadCount: 2, rowsPerTask: 1 });
+  }
 
   const countInputs = ({ name }) => Buffer.byteLength(collectFiles(name, vectors)["inputs.bin"], "base64") / SUBMISSION_ID_SIZE;
   for (const failureClass of threadedClasses) {
@@ -42,7 +47,7 @@ for (const [file, threadedClasses] of [
   }
 }
 
-for (const file of ["evidence", "format-1/evidence"]) {
+for (const file of ["evidence", "key-epochs/evidence", "format-1/evidence"]) {
   const vectors = readVectors(file);
   const network = parseNetwork(vectors.network);
   for (const { name, input, expected } of vectors.cases) {

@@ -1,8 +1,8 @@
 // The issuer's step of "Submissions" in docs/spec.md.
 import { bytesToHex, hexToBytes } from "@noble/hashes/utils.js";
 import {
-  check, checkRange, computeIssuerId, computeSubmissionId, type Configuration, encodeAuthorization, type Hex, type ProofGroup, splitSubmission,
-  VerificationError, verifySubmissionProof,
+  check, checkRange, computeIssuerId, computeSubmissionId, type Configuration, encodeAuthorization, type Hex, type ProofGroup,
+  type ProofScope, splitSubmission, VerificationError, verifySubmissionProof,
 } from "../protocol/index.js";
 import { normalizeHex } from "../protocol/json.js";
 
@@ -29,11 +29,10 @@ export function checkIssuer(configuration: Configuration, label: number, publicK
 }
 
 /** Checks the proof of `submission`, and returns the message that its issuer signs. */
-export function prepareMessage(networkId: Hex, submission: Uint8Array, group?: ProofGroup): Uint8Array {
-  const network = { network_id: networkId };
+export function prepareMessage(scope: ProofScope, submission: Uint8Array, group?: ProofGroup): Uint8Array {
   const fields = splitSubmission(submission);
-  verifySubmissionProof(network, fields, group);
-  return encodeAuthorization(network, computeSubmissionId(network, fields));
+  verifySubmissionProof(scope, fields, group);
+  return encodeAuthorization(scope, computeSubmissionId(scope, fields));
 }
 
 /** Writes the issuer's ID and signature into `submission`. */

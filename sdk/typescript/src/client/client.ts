@@ -2,8 +2,8 @@ import { ed25519 } from "@noble/curves/ed25519.js";
 import { bytesToHex } from "@noble/hashes/utils.js";
 import {
   AMENDMENT_DELAY, checkRange, computeIssuerId, computeSubmissionId, type Configuration, decodeSubmissionId, getCutoffTime, getLabel,
-  getOpenRound, type Header, type Hex, MAX_INTEGER, type Network, parseSubmissionId, PAYLOAD_SIZE, type ProvenStatus, type Receipt,
-  splitSubmission, SUBMISSION_ID_SIZE, type SubmissionId, verifyReceipt, ZERO_HASH,
+  getOpenRound, type Header, type Hex, MAX_INTEGER, type Network, parseSubmissionId, PAYLOAD_SIZE, type ProofScope,
+  type ProvenStatus, type Receipt, splitSubmission, SUBMISSION_ID_SIZE, type SubmissionId, verifyReceipt, ZERO_HASH,
 } from "../protocol/index.js";
 import { hex32, int } from "../protocol/json.js";
 import { raceTasks, type RequestOptions, throwIfAborted, waitForPromise, waitForTimeout } from "./abort.js";
@@ -135,10 +135,16 @@ export class Client {
 
   /**
    * Returns an unsigned submission for a payload of 256 bytes, offline. Every call makes a
-   * new submission, and each can be published, so prefer encryptOnce.
+   * new submission, and each can be published, so prefer encryptOnce. In a network with key epochs, call
+   * refreshConfiguration first: it uses the keys known so far, and a submission under a stale key is refused.
    */
   encrypt(payload: Uint8Array, label = this.getOpenRound()): Uint8Array<ArrayBuffer> {
-    return encryptPayload(this.network, label, payload);
+    return encryptPayload(this.#endpoints.keyRing.getKeyedNetwork(int.parse(label, "label")), label, payload);
+  }
+
+  /** Returns the network ID, and the key ID of `label` by the headers known so far. Offline. */
+  getProofScope(label: number): ProofScope {
+    return this.#endpoints.keyRing.getProofScope(label);
   }
 
   /**
@@ -149,7 +155,10 @@ export class Client {
    */
   encryptOnce(store: SubmissionStore, key: string, payload: Uint8Array, { label, signal }: EncryptOptions = {}): Promise<SavedSubmission> {
     const findDestination = async (): Promise<Destination> => {
-      if (label !== undefined) return { client: this, label: int.parse(label, "label") };
+      if (label !== undefined) {
+        if (!this.#endpoints.keyRing.hasKey(int.parse(label, "label"))) await this.#refreshIfStale({ signal });
+        return { client: this, label };
+      }
       const time = await this.#fetchLiveNetworkTime(signal);
       const client = await this.#findOpenNetwork(time, { signal });
       return { client, label: client.getOpenRound(time) };
@@ -160,7 +169,7 @@ export class Client {
 
   /**
    * Returns a signed copy of `submission`, after checking its proof, that its label is within one of `round`, and that
-   * `issuerKey` is an issuer by the amendments known so far. Offline. An Issuer is asynchronous, and fetches amendments itself.
+   * `issuerKey` is an issuer by the amendments and keys known so far. Offline. An Issuer is asynchronous, and fetches amendments itself.
    */
   authorize(submission: Uint8Array, issuerKey: Uint8Array, round = this.getOpenRound()): Uint8Array<ArrayBuffer> {
     const signed = new Uint8Array(submission);
@@ -168,7 +177,7 @@ export class Client {
     const publicKey = ed25519.getPublicKey(issuerKey);
     checkLabel(label, int.parse(round, "round"));
     checkIssuer(this.configuration, label, publicKey);
-    setAuthorization(signed, computeIssuerId(publicKey), ed25519.sign(prepareMessage(this.network.network_id, signed), issuerKey));
+    setAuthorization(signed, computeIssuerId(publicKey), ed25519.sign(prepareMessage(this.getProofScope(label), signed), issuerKey));
     return signed;
   }
 
@@ -497,7 +506,7 @@ export class Client {
     this.#options.onRetry?.(error);
   }
 
-  /** Adopts the latest amendments that any responsive operator can prove. Later requests use the amended addresses. */
+  /** Adopts the latest amendments and keys that any responsive operator can prove. Later requests use the amended addresses. */
   async refreshConfiguration({ signal }: RequestOptions = {}): Promise<void> {
     await this.#handover.refreshConfiguration(signal);
   }

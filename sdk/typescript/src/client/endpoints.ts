@@ -23,6 +23,7 @@ import { hex32, parseText, redactKeys } from "../protocol/json.js";
 import { waitForTimeout } from "./abort.js";
 import { OperatorError, parseProblem } from "./errors.js";
 import { fetchBody, fetchText, type HttpRequest, joinLocation } from "./http.js";
+import { KeyRing } from "./key-ring.js";
 import { LinkMeter } from "./link-meter.js";
 
 const LONG_POLL_SECONDS = 30;
@@ -81,8 +82,10 @@ function formatListPath({ round, name }: RoundList): string {
 export class Endpoints {
   /** The amendments verified so far. Requests go to the addresses that they set. */
   configuration: Configuration;
+  readonly keyRing: KeyRing;
 
   constructor(public network: Network) {
+    this.keyRing = new KeyRing(network);
     this.configuration = new Configuration(network);
   }
 
@@ -247,7 +250,9 @@ export class Endpoints {
   async adoptAmendmentsAt(url: string, request: HttpRequest, header?: Header): Promise<boolean | undefined> {
     const document = await fetchDocument(url, { ...request, maxSize: MAX_AMENDMENTS_SIZE });
     const isOwnNetwork = document.header ? Object(document.header).network_id === this.network.network_id : undefined;
-    if (isOwnNetwork !== false) this.#adoptDocument(document, header);
+    if (isOwnNetwork === false) return false;
+    this.#adoptDocument(document, header);
+    this.keyRing.adoptCommitments(document.keys);
     return isOwnNetwork;
   }
 
@@ -257,5 +262,6 @@ export class Endpoints {
     header ??= verifyHeader(this.network, document.header);
     const configuration = matchConfiguration(this.network, header, document.amendments);
     if (header.round > this.configurationRound) this.configuration = configuration;
+    this.keyRing.adoptHeader(header);
   }
 }

@@ -1,6 +1,6 @@
 import { ed25519 } from "@noble/curves/ed25519.js";
 import { abytes } from "@noble/hashes/utils.js";
-import { check, computeIssuerId, type Hex, isValidEd25519, splitSubmission } from "../protocol/index.js";
+import { check, computeIssuerId, type Hex, isValidEd25519, type ProofScope, splitSubmission } from "../protocol/index.js";
 import type { RequestOptions } from "./abort.js";
 import { checkIssuer, checkLabel, prepareMessage, setAuthorization } from "./authorize.js";
 import type { Client } from "./client.js";
@@ -28,8 +28,9 @@ export class Issuer {
   }
 
   /**
-   * Returns a signed copy of `submission`, after checking its proof, that its label is within one of the open round by the local
-   * clock, and that the key is an issuer at that label. `networkId` can name a successor network. Throws a VerificationError.
+   * Returns a signed copy of `submission`, after checking its proof for the key of its label, that the label is within
+   * one of the open round by the local clock, and that the key is an issuer at that label.
+   * `networkId` can name a successor network. Throws a VerificationError.
    */
   async authorize(submission: Uint8Array, networkId = this.#client.network.network_id, options: RequestOptions = {}): Promise<Uint8Array<ArrayBuffer>> {
     const signed = new Uint8Array(submission);
@@ -37,13 +38,13 @@ export class Issuer {
     const client = await this.#client.findNetwork(networkId, options);
     checkLabel(label, client.getOpenRound());
     checkIssuer(client.configuration, label, this.#signer.publicKey);
-    setAuthorization(signed, this.#issuerId, await this.createSignature(client.network.network_id, signed));
+    setAuthorization(signed, this.#issuerId, await this.createSignature(client.getProofScope(label), signed));
     return signed;
   }
 
   /** Checks the proof of `submission`, and returns the issuer's signature for it. */
-  protected async createSignature(networkId: Hex, submission: Uint8Array): Promise<Uint8Array> {
-    const message = await this.prepareMessage(networkId, submission);
+  protected async createSignature(scope: ProofScope, submission: Uint8Array): Promise<Uint8Array> {
+    const message = await this.prepareMessage(scope, submission);
     const signature = new Uint8Array(await this.#signer.sign(message.slice()));
     // A signer with another key, or in a prehash mode, would otherwise let the back end charge for an unusable submission.
     check(
@@ -53,8 +54,8 @@ export class Issuer {
     return signature;
   }
 
-  protected async prepareMessage(networkId: Hex, submission: Uint8Array): Promise<Uint8Array> {
-    return prepareMessage(networkId, submission);
+  protected async prepareMessage(scope: ProofScope, submission: Uint8Array): Promise<Uint8Array> {
+    return prepareMessage(scope, submission);
   }
 
   protected async isValidSignature(publicKey: Uint8Array, message: Uint8Array, signature: Uint8Array): Promise<boolean> {

@@ -2,16 +2,16 @@
 import sodium from "libsodium-wrappers-sumo";
 import { Piscina } from "piscina";
 import { prepareMessage } from "../client/authorize.js";
-import { type Hex, VerificationError } from "../protocol/index.js";
+import { type ProofScope, VerificationError } from "../protocol/index.js";
 import { SODIUM_GROUP } from "./sodium-group.js";
 
 let privateKey: Uint8Array | undefined;
 
 const tasks = {
-  prepareMessage: (networkId: Hex, submission: Uint8Array): Uint8Array => prepareMessage(networkId, submission, SODIUM_GROUP),
-  createSignature(networkId: Hex, submission: Uint8Array): Uint8Array {
+  prepareMessage: (scope: ProofScope, submission: Uint8Array): Uint8Array => prepareMessage(scope, submission, SODIUM_GROUP),
+  createSignature(scope: ProofScope, submission: Uint8Array): Uint8Array {
     privateKey ??= sodium.crypto_sign_seed_keypair(Piscina.workerData).privateKey;
-    return sodium.crypto_sign_detached(prepareMessage(networkId, submission, SODIUM_GROUP), privateKey);
+    return sodium.crypto_sign_detached(prepareMessage(scope, submission, SODIUM_GROUP), privateKey);
   },
   isValidSignature: (publicKey: Uint8Array, message: Uint8Array, signature: Uint8Array): boolean =>
     sodium.crypto_sign_verify_detached(signature, message, publicKey),

@@ -2,7 +2,7 @@
 import type { Client } from "../client/client.js";
 import { LocalError } from "../client/errors.js";
 import { Issuer } from "../client/issuer.js";
-import { check, type Hex, VerificationError } from "../protocol/index.js";
+import { check, type ProofScope, VerificationError } from "../protocol/index.js";
 import { findExecutable, type NativeOptions, NativeProcess } from "./native-process.js";
 
 const SIGNATURE_SIZE = 64;
@@ -11,7 +11,7 @@ const MAX_BATCH_SIZE = 1024;
 const MAX_SENT_BATCHES = 2;
 
 interface Batch {
-  networkId: Hex;
+  scope: ProofScope;
   calls: { submission: Uint8Array; resolve: (signature: Uint8Array) => void; reject: (error: unknown) => void }[];
 }
 
@@ -40,12 +40,13 @@ export class NativeIssuer extends Issuer {
     this.#child?.stopProcess();
   }
 
-  protected override createSignature(networkId: Hex, submission: Uint8Array): Promise<Uint8Array> {
+  protected override createSignature(scope: ProofScope, submission: Uint8Array): Promise<Uint8Array> {
     return new Promise((resolve, reject) => {
       const call = { submission, resolve, reject };
-      const batch = this.#waitingBatches.findLast((batch) => batch.networkId === networkId);
+      // A key ID belongs to one network.
+      const batch = this.#waitingBatches.findLast((batch) => batch.scope.key_id === scope.key_id);
       if (batch && batch.calls.length < MAX_BATCH_SIZE) return void batch.calls.push(call);
-      this.#waitingBatches.push({ networkId, calls: [call] });
+      this.#waitingBatches.push({ scope, calls: [call] });
       setImmediate(() => this.#sendBatches()); // The calls of this turn of the event loop join the batch.
     });
   }
@@ -55,7 +56,7 @@ export class NativeIssuer extends Issuer {
       try {
         this.#child ??= this.#startChild();
         const submissions = batch.calls.map(({ submission }) => submission);
-        this.#child.sendRequest({ network_id: batch.networkId }, [this.#seed, ...submissions]);
+        this.#child.sendRequest(batch.scope, [this.#seed, ...submissions]);
         this.#sentBatches.push(batch);
       } catch (cause) {
         for (const { reject } of batch.calls) reject(new LocalError(`cannot start ${this.#executable}`, { cause }));

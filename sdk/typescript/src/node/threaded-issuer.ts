@@ -3,7 +3,7 @@ import { setImmediate } from "node:timers/promises";
 import { Piscina } from "piscina";
 import type { Client } from "../client/client.js";
 import { Issuer, type IssuerSigner } from "../client/issuer.js";
-import { type Hex, VerificationError } from "../protocol/index.js";
+import { type ProofScope, VerificationError } from "../protocol/index.js";
 import type { IssuerTasks, TaskCall, TaskOutcome } from "./issuer-worker.js";
 
 /** The event loop limits the rate, and a message to a thread costs it more than the rest of a call. So concurrent calls share messages. */
@@ -34,12 +34,12 @@ export class ThreadedIssuer extends Issuer {
     return this.#pool.close();
   }
 
-  protected override createSignature(networkId: Hex, submission: Uint8Array): Promise<Uint8Array> {
-    return this.#hasSeed ? this.#runTask("createSignature", networkId, submission) : super.createSignature(networkId, submission);
+  protected override createSignature(scope: ProofScope, submission: Uint8Array): Promise<Uint8Array> {
+    return this.#hasSeed ? this.#runTask("createSignature", scope, submission) : super.createSignature(scope, submission);
   }
 
-  protected override prepareMessage(networkId: Hex, submission: Uint8Array): Promise<Uint8Array> {
-    return this.#runTask("prepareMessage", networkId, submission);
+  protected override prepareMessage(scope: ProofScope, submission: Uint8Array): Promise<Uint8Array> {
+    return this.#runTask("prepareMessage", scope, submission);
   }
 
   protected override isValidSignature(publicKey: Uint8Array, message: Uint8Array, signature: Uint8Array): Promise<boolean> {

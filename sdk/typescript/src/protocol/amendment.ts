@@ -3,6 +3,7 @@
 import { hashMessage, type Hex, list, MAX_INTEGER, str, u64, ZERO_HASH } from "./bytes.js";
 import { check, checkEqual, checkRange } from "./errors.js";
 import * as json from "./json.js";
+import { KEY_DELAY } from "./key-epochs.js";
 import { isAddressText, MAX_ISSUER_COUNT, MAX_ROUND_SIZE, type Network } from "./network.js";
 import { signatureSchema, verifyQuorum } from "./signatures.js";
 
@@ -18,6 +19,7 @@ export const amendmentSchema = json.object({
   max_round_size: json.optional(json.int, 0),
   final_round: json.optional(json.int, 0),
   successor: json.optional(json.hex32, ZERO_HASH),
+  key: json.optional(json.object({ id: json.hex32, parent: json.hex32, roster: json.hex32 }), undefined),
   approvals: json.optionalArray(signatureSchema),
 });
 export type Amendment = json.Parsed<typeof amendmentSchema>;
@@ -37,6 +39,7 @@ export function computeAmendmentDigest(amendment: Amendment): Hex {
     u64(amendment.max_round_size),
     u64(amendment.final_round),
     amendment.successor,
+    amendment.key ? [str("key"), amendment.key.id, amendment.key.parent, amendment.key.roster] : [],
   );
 }
 
@@ -54,11 +57,18 @@ export function checkAmendment(network: Network, amendment: Amendment): void {
     checkRange("the operator of an address", operator, 1, network.operators.length);
     check(isAddressText(api_url) && isAddressText(peer_address), `an address of operator ${operator} is not address text`);
   }
+  const { version, expiry_round, key } = amendment;
+  if (!key) return;
+  check(!Object.values(key).includes(ZERO_HASH), "a member of the amendment's key is zero");
+  checkRange("expiry_round", expiry_round, 1, MAX_INTEGER - KEY_DELAY);
+  const keyDigest = computeAmendmentDigest(amendmentSchema.parse({ version, expiry_round, key }, "amendment"));
+  check(computeAmendmentDigest(amendment) === keyDigest, "a key amendment has another change");
 }
 
-/** Requires a well-formed amendment that a quorum has approved. */
+/** Requires a well-formed amendment that a quorum has approved, or for a key every operator. */
 export function verifyAmendment(network: Network, amendment: Amendment): void {
   checkAmendment(network, amendment);
+  if (amendment.key) checkEqual("the number of approvals of a key", amendment.approvals.length, network.operators.length);
   const digest = computeAmendmentDigest(amendment);
   verifyQuorum(network, { type: "amendment", round: amendment.expiry_round, slot: 0, digest }, amendment.approvals);
 }

@@ -3,8 +3,9 @@
 import { type AdoptedAmendment, adoptedAmendmentsSchema, type Amendment, checkAmendment, computeAmendmentDigest } from "./amendment.js";
 import { hashMessage, type Hex, list, MAX_INTEGER, u64, ZERO_HASH } from "./bytes.js";
 import { check, checkEqual, checkRange } from "./errors.js";
+import { listGenesisMarkers } from "./genesis-marker.js";
 import type { Header } from "./header.js";
-import { decodeMarker, listGenesisMarkers, type Rules, selectRules } from "./marker.js";
+import { decodeMarker, type Rules, selectRules } from "./marker.js";
 import { isSigningKey, MAX_ISSUER_COUNT, type Network } from "./network.js";
 
 /** An amendment adopted in round r applies from label `r + AMENDMENT_DELAY`. */
@@ -64,6 +65,7 @@ export class Configuration {
   /** Appends `amendment` if `round` can adopt it, and reports whether it did. Throws if it is not well formed. */
   tryAdopt(round: number, amendment: Amendment): boolean {
     checkAmendment(this.#network, amendment);
+    if (amendment.key) return false;
     const digest = computeAmendmentDigest(amendment);
     const previous = this.getSettings(Infinity);
     const settings = applyAmendment(previous, amendment);

@@ -1,8 +1,9 @@
 // "Round headers" in docs/spec.md.
 
-import { hashMessage, type Hex, MAX_INTEGER, u64 } from "./bytes.js";
+import { hashMessage, type Hex, MAX_INTEGER, u64, ZERO_HASH } from "./bytes.js";
 import { checkEqual, checkRange } from "./errors.js";
 import * as json from "./json.js";
+import { checkKeyMembers, hasKeyMembers, keyMemberSchemas } from "./key-epochs.js";
 import type { Network } from "./network.js";
 import { signatureSchema, verifyQuorum } from "./signatures.js";
 
@@ -17,12 +18,15 @@ export const headerSchema = json.object({
   input_count: json.int,
   input_root: json.hex32,
   output_root: json.hex32,
+  ...keyMemberSchemas,
   header_hash: json.hex32,
   signatures: json.optionalArray(signatureSchema),
 });
 export type Header = json.Parsed<typeof headerSchema>;
 
 function computeHeaderHash(header: Header): Hex {
+  const { key_id = ZERO_HASH, key_first_label = 0, next_key_id = ZERO_HASH, next_key_first_label = 0 } = header;
+  const keyFields = [key_id, u64(key_first_label), next_key_id, u64(next_key_first_label), u64(header.key_lost ?? false)];
   return hashMessage(
     "header",
     u64(header.version),
@@ -33,6 +37,7 @@ function computeHeaderHash(header: Header): Hex {
     u64(header.input_count),
     header.input_root,
     header.output_root,
+    hasKeyMembers(header) ? keyFields : [],
   );
 }
 
@@ -46,6 +51,7 @@ export function verifyHeader(network: Network, value: unknown): Header {
   checkEqual("the header's network_id", header.network_id, network.network_id);
   checkRange("the header's round", header.round, 1, MAX_INTEGER);
   checkRange("input_count", header.input_count, 0, MAX_ROW_COUNT);
+  checkKeyMembers(header);
   checkEqual("header_hash", header.header_hash, computeHeaderHash(header));
   verifyQuorum(network, { type: "header", round: header.round, slot: 0, digest: header.header_hash }, header.signatures);
   return header;

@@ -67,6 +67,18 @@ export function optional<T, D extends T | undefined>(schema: Schema<T>, defaultV
   };
 }
 
+/** A member that is absent from the parsed value too if it is `zeroValue`, so that readers without it accept the text. */
+export function omissible<T>(schema: Schema<T>, zeroValue: T): Schema<T | undefined> {
+  const member = optional(schema, undefined);
+  return {
+    ...member,
+    parse(value, path) {
+      const result = member.parse(value, path);
+      return result === zeroValue ? undefined : result;
+    },
+  };
+}
+
 /** A member whose absence stands for the empty list. */
 export function optionalArray<T>(element: Schema<T>): Schema<T[]> {
   const schema = array(element);
@@ -86,7 +98,8 @@ export function object<T>(members: { [K in keyof T]: Schema<T[K]> }, { rejectUnk
         check(Object.hasOwn(members, name), `${path} has the unknown member ${quoteText(name)}`);
       }
       const source = value as Record<string, unknown>;
-      return Object.fromEntries(names.map((name) => [name, members[name].parse(source[name], `${path}.${name}`)])) as T;
+      const entries = names.map((name) => [name, members[name].parse(source[name], `${path}.${name}`)]);
+      return Object.fromEntries(entries.filter(([, member]) => member !== undefined)) as T;
     },
     serialize: (value) => Object.fromEntries(names.map((name) => [name, members[name].serialize(value[name])])),
   };

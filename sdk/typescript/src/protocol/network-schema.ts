@@ -1,6 +1,6 @@
 // The members of "Network file" in docs/spec.md. network.ts validates their values.
 
-import { ZERO_HASH } from "./bytes.js";
+import { type Hex, ZERO_HASH } from "./bytes.js";
 import * as json from "./json.js";
 
 const operatorSchema = json.object(
@@ -23,6 +23,7 @@ export const networkSchema = json.object(
     round_duration_seconds: json.number,
     max_message_delay_seconds: json.number,
     release_delay_seconds: json.number,
+    key_epoch_duration_seconds: json.omissible(json.number, 0),
     min_round_size: json.int,
     max_round_size: json.int,
     payload_size: json.int,
@@ -37,5 +38,5 @@ export const networkSchema = json.object(
   { rejectUnknown: true },
 );
 
-/** A network file that parseNetwork has validated. */
-export type Network = json.Parsed<typeof networkSchema>;
+/** A network file that parseNetwork has validated. In a result of applyKey, `key_id` and `key` replace its first key. */
+export type Network = json.Parsed<typeof networkSchema> & { key_id?: Hex; key?: { commitments: Hex[][] } };

@@ -2,11 +2,11 @@
 
 import { ed25519 } from "@noble/curves/ed25519.js";
 import { hexToBytes, utf8ToBytes } from "@noble/hashes/utils.js";
-import { hashMessage, type Hex, list, str, u64, ZERO_HASH } from "./bytes.js";
+import { hashMessage, type Hex, list, str, u64 } from "./bytes.js";
 import { check, checkEqual, checkRange } from "./errors.js";
-import { KEY_COUNT } from "./group.js";
 import * as json from "./json.js";
-import { getPublicKey } from "./keys.js";
+import { checkCommitmentCounts, checkPublicKey } from "./keys.js";
+import { KEY_EPOCH_MARKER, listGenesisMarkers } from "./genesis-marker.js";
 import { type Network, networkSchema, type Operator } from "./network-schema.js";
 import { verifyQuorum } from "./signatures.js";
 
@@ -16,6 +16,8 @@ export const PAYLOAD_SIZE = 256;
 export const MAX_ISSUER_COUNT = 256;
 export const MAX_ROUND_SIZE = 2 ** 24;
 const MAX_DURATION_SECONDS = 30 * 24 * 3600;
+const MAX_KEY_EPOCH_SECONDS = 366 * 24 * 3600;
+const MIN_KEY_EPOCH_ROUND_COUNT = 20;
 const API_URL = /^https?:\/\/([\w.~-]+|\[[^[\]/]*:[^[\]/]*\])(:(?<port>\d+)?)?(\/([^%]|%[0-9a-f]{2})*)?$/i;
 const PEER_ADDRESS = /^([\w.-]+|\[[^[\]/]+\]):(?<port>\d+)$/;
 
@@ -24,14 +26,14 @@ export function parseNetwork(file: unknown): Network {
   const network = networkSchema.parse(typeof file === "string" ? json.parseText(file, "the network file") : file, "network");
   checkEqual("version", network.version, 1);
   checkTimes(network);
+  checkKeyEpochDuration(network);
   checkOperators(network.operators);
   checkParameters(network);
   checkDealings(network);
   checkEqual("network_id", network.network_id, computeNetworkId(network));
   checkEqual("the number of network signatures", network.signatures.length, network.operators.length);
   verifyQuorum(network, { type: "network", round: 0, slot: 0, digest: network.network_id }, network.signatures);
-  const publicKey = getPublicKey(network).map((point) => point.toHex());
-  check(new Set([ZERO_HASH, ...publicKey]).size === KEY_COUNT + 1, "the public key contains the identity or repeats a point");
+  checkPublicKey(network);
   return network;
 }
 
@@ -67,6 +69,7 @@ function toMilliseconds(seconds: number): number {
 const DURATION_NAMES = ["round_duration_seconds", "max_message_delay_seconds", "release_delay_seconds"] as const;
 
 function computeRosterHash(network: Network): Hex {
+  const epochSeconds = network.key_epoch_duration_seconds;
   return hashMessage(
     "roster",
     u64(Date.parse(network.genesis_time)),
@@ -78,6 +81,7 @@ function computeRosterHash(network: Network): Hex {
     network.predecessor,
     list(network.operators.map((operator) => [str(operator.name), operator.identity_key, operator.share_key])),
     isSupermajority(network) ? [str("threshold"), u64(network.threshold)] : [],
+    epochSeconds ? [str("key_epoch_duration"), u64(toMilliseconds(epochSeconds))] : [],
   );
 }
 
@@ -95,10 +99,21 @@ function checkTimes(network: Network): void {
     `genesis_time ${json.quoteText(network.genesis_time)} is not an RFC 3339 time in whole milliseconds from 1970 to 9999`,
   );
   for (const name of DURATION_NAMES) {
-    const seconds = network[name];
-    checkRange(name, seconds, name === "round_duration_seconds" ? 0.1 : 0.001, MAX_DURATION_SECONDS);
-    check(toMilliseconds(seconds) / 1000 === seconds, `${name} is ${seconds}, expected whole milliseconds`);
+    checkDuration(name, network[name], name === "round_duration_seconds" ? 0.1 : 0.001, MAX_DURATION_SECONDS);
   }
+}
+
+function checkDuration(name: string, seconds: number, minSeconds: number, maxSeconds: number): void {
+  checkRange(name, seconds, minSeconds, maxSeconds);
+  check(toMilliseconds(seconds) / 1000 === seconds, `${name} is ${seconds}, expected whole milliseconds`);
+}
+
+function checkKeyEpochDuration(network: Network): void {
+  const name = "key_epoch_duration_seconds";
+  if (network[name] === undefined) return;
+  const minSeconds = (MIN_KEY_EPOCH_ROUND_COUNT * toMilliseconds(network.round_duration_seconds)) / 1000;
+  checkDuration(name, network[name], minSeconds, MAX_KEY_EPOCH_SECONDS);
+  check(listGenesisMarkers(network).includes(KEY_EPOCH_MARKER), `${name} needs the genesis marker ${KEY_EPOCH_MARKER}`);
 }
 
 function checkParameters(network: Network): void {
@@ -151,8 +166,7 @@ function isAddress(text: string, pattern: RegExp): boolean {
 function checkDealings({ dealings, operators, threshold }: Network): void {
   checkEqual("the number of dealings", dealings.length, operators.length);
   for (const { commitments, encrypted_shares } of dealings) {
-    checkEqual("the number of polynomials in a dealing", commitments.length, KEY_COUNT);
-    for (const polynomial of commitments) checkEqual("the number of commitments to a polynomial", polynomial.length, threshold);
+    checkCommitmentCounts(commitments, threshold);
     checkEqual("the number of encrypted shares in a dealing", encrypted_shares.length, operators.length);
     for (const share of encrypted_shares) checkRange("the size of an encrypted share", share.length / 2, 0, 1024);
   }

@@ -53,9 +53,12 @@ export function encodeAuthorization(network: Pick<Network, "network_id">, id: Su
   return encodeMessage("authorization", network.network_id, encodeSubmissionId(id));
 }
 
+/** The network and the key that a submission belongs to. Without `key_id`, that is the first key. */
+export type ProofScope = Pick<Network, "network_id" | "key_id">;
+
 /** Returns the challenge `c` of an encryption proof. `commitments` is `A' || W || W'`. */
-export function deriveEncryptionChallenge(network: Pick<Network, "network_id">, label: number, ciphertext: Uint8Array, commitments: Uint8Array): bigint {
-  return new ChallengeState("petrel/v1/proof/encryption").append(network.network_id, u64(label), ciphertext, commitments).deriveChallenge();
+export function deriveEncryptionChallenge({ network_id, key_id = network_id }: ProofScope, label: number, ciphertext: Uint8Array, commitments: Uint8Array): bigint {
+  return new ChallengeState("petrel/v1/proof/encryption").append(key_id, u64(label), ciphertext, commitments).deriveChallenge();
 }
 
 /** The operations on ristretto255 that the encryption proof needs. They get only public values, so they may take variable time. */
@@ -75,7 +78,7 @@ export interface ProofGroup {
 const PORTABLE_GROUP: ProofGroup = { G, GPrime: ENCRYPTION_GENERATOR, decodePoints };
 
 /** Check 1, `invalid_submission`: the version, the label and the encryption proof. */
-export function verifySubmissionProof(network: Pick<Network, "network_id">, submission: SubmissionFields, group = PORTABLE_GROUP): void {
+export function verifySubmissionProof(scope: ProofScope, submission: SubmissionFields, group = PORTABLE_GROUP): void {
   const { G, GPrime, decodePoints } = group;
   const { version, label, ciphertext, commitments, response } = submission;
   checkEqual("the submission version", version, 1);
@@ -83,9 +86,12 @@ export function verifySubmissionProof(network: Pick<Network, "network_id">, subm
   const [A] = decodePoints(ciphertext);
   const [APrime, W, WPrime] = decodePoints(commitments);
   const [s] = decodeScalars(response);
-  const c = deriveEncryptionChallenge(network, label, ciphertext, commitments);
+  const c = deriveEncryptionChallenge(scope, label, ciphertext, commitments);
   // (E1)  sG = W + cA
-  check(G.multiplyUnsafe(s).equals(W.add(A.multiplyUnsafe(c))), "equation E1 of the encryption proof is false");
+  check(
+    G.multiplyUnsafe(s).equals(W.add(A.multiplyUnsafe(c))),
+    `equation E1 of the encryption proof is false for key ${scope.key_id ?? scope.network_id}`,
+  );
   // (E2)  sG' = W' + cA'
   check(GPrime.multiplyUnsafe(s).equals(WPrime.add(APrime.multiplyUnsafe(c))), "equation E2 of the encryption proof is false");
 }

@@ -1,7 +1,7 @@
 // "Decisions" and "Adoption" in docs/spec.md: checks 7 and 8.
 
 import {
-  type AdoptedAmendment, amendmentSchema, check, checkEqual, checkRange, computeAmendmentDigest, Configuration, hashMessage, type Hex,
+  type AdoptedAmendment, type Amendment, amendmentSchema, check, checkEqual, checkRange, computeAmendmentDigest, Configuration, hashMessage, type Hex,
   isStrictlyAscending, list, type Network, signatureSchema, u64, verifyAmendment, verifyQuorum, verifySignature,
 } from "../protocol/index.js";
 import * as json from "../protocol/json.js";
@@ -59,10 +59,13 @@ export function extendConfiguration(network: Network, earlierAmendments: readonl
     verifyAmendment(network, adopted.amendment);
     configuration.append(adopted);
   }
+  for (const amendment of sortAmendments(decision)) configuration.tryAdopt(decision.round, amendment);
+  return configuration;
+}
+
+/** Returns the distinct amendments of `decision` in the order of adoption. */
+export function sortAmendments(decision: Decision): Amendment[] {
   const decided = decision.value.seals.flatMap((seal) => seal.amendments);
   const byDigest = new Map(decided.map((amendment) => [computeAmendmentDigest(amendment), amendment]));
-  for (const [, amendment] of [...byDigest].sort(([left], [right]) => (left < right ? -1 : 1))) {
-    configuration.tryAdopt(decision.round, amendment);
-  }
-  return configuration;
+  return [...byDigest].sort(([left], [right]) => (left < right ? -1 : 1)).map(([, amendment]) => amendment);
 }

@@ -1,7 +1,8 @@
 // "Evidence" in docs/spec.md.
 
 import {
-  type Batch, batchSchema, check, checkBatchHeader, checkEqual, checkRange, computeBatchHash, computeMerkleRoot, computeSubmissionId,
+  applyKey, type Batch, batchSchema, check, checkBatchHeader, checkEqual, checkRange, computeBatchHash, computeMerkleRoot,
+  computeSubmissionId, Configuration, headerSchema, jointKeySchema,
   encodeSubmissionId, isUnsigned, lookupProofSchema, type Network, receiptSchema, signatureSchema, splitSubmission, type Statement, STATEMENT_TYPES,
   SUBMISSION_SIZE, verifyLookupProof, verifyQuorum, verifyReceipt, verifySignature, verifySubmissionIssuer, verifySubmissionProof,
 } from "../protocol/index.js";
@@ -14,6 +15,7 @@ import { verifyBadShare, verifyBadShuffle } from "./format-1/evidence.js";
 import {
   mixEvidenceMembers, verifyBadCheckShare, verifyBadList, verifyBadProjection, verifyBadShuffleProof, verifyBadSliceShare,
 } from "./format-2/evidence.js";
+import { proveKeyId } from "./round-keys.js";
 
 const EXCLUSIVE_TYPES: readonly Statement["type"][] = ["seal", "proposal", "vote", "commit", "confirmation", "header", "early commit"];
 
@@ -32,6 +34,8 @@ const evidenceSchema = json.object({
   shuffle: json.optional(shuffleSchema, undefined),
   share: json.optional(shareSchema, undefined),
   ...mixEvidenceMembers,
+  key_header: json.optional(headerSchema, undefined),
+  key: json.optional(jointKeySchema, undefined),
 });
 export type Evidence = json.Parsed<typeof evidenceSchema>;
 
@@ -55,14 +59,19 @@ const kinds = new Map<string, [version: number, verifyKind: VerifyKind]>([
 
 /**
  * Verifies evidence, given as the result of JSON.parse, whose files are in `directory`. Runs in the calling thread.
- * Rejects with a VerificationError unless it proves misbehaviour.
+ * Rejects with a VerificationError unless it proves misbehaviour. If the network may have adopted key epochs after
+ * genesis, pass the `configuration` of a refreshed Client: otherwise an honest record of a later key counts as invalid.
  */
-export async function verifyEvidence(network: Network, value: unknown, directory: string): Promise<Evidence> {
+export async function verifyEvidence(
+  network: Network, value: unknown, directory: string, configuration = new Configuration(network),
+): Promise<Evidence> {
   const evidence = evidenceSchema.parse(value, "evidence");
   const kind = kinds.get(evidence.kind);
   check(kind !== undefined, `the evidence has the unknown kind ${json.quoteText(evidence.kind)}`);
   const [version, verifyKind] = kind;
   checkEqual("the evidence version", evidence.version, version);
+  if (version === 2) network = applyKey(network, proveKeyId(network, configuration, evidence), evidence.key);
+  if (evidence.kind === "invalid_batch") network = { ...network, key_id: proveKeyId(network, configuration, evidence) };
   await verifyKind(network, evidence, directory);
   return evidence;
 }

@@ -4,7 +4,7 @@ import { checkEqual, VerificationError } from "../protocol/index.js";
 export interface Failure {
   class:
     | "manifest" | "wrong_network" | "file_set" | "file_content" | "format"
-    | "header" | "previous_header" | "decision" | "configuration" | "unknown_marker"
+    | "header" | "previous_header" | "decision" | "configuration" | "unknown_marker" | "key"
     | "batches" | "previous_inputs" | "input_set" | "submission_list" | "submission_proof" | "submission_issuer"
     | "shuffle_record" | "chain_link" | "shuffler_count" | "proof_record" | "projection_link" | "tiling" | "share_record" | "mix_file"
     | "shuffle_proof" | "plaintexts" | "share_proof" | "outputs";

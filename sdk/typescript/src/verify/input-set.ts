@@ -1,6 +1,6 @@
 // "Input set" in docs/spec.md: which of the decided IDs a round publishes. An ID is its 40 bytes in hexadecimal.
 
-import { computeMerkleRoot, type Configuration, hashMessage, type Hex, type Settings } from "../protocol/index.js";
+import { computeMerkleRoot, type Configuration, hashMessage, type Header, type Hex, type Settings } from "../protocol/index.js";
 import { decodeLabel } from "./inputs.js";
 
 interface Candidates {
@@ -20,10 +20,12 @@ export function needsPreviousDecision(round: number, configuration: Configuratio
 }
 
 /** `previousIds` is the input set of the round before. */
-export function computeInputSet(round: number, configuration: Configuration, decidedIds: readonly Hex[], previousIds: readonly Hex[]): Hex[] {
+export function computeInputSet(
+  { round, key_first_label }: Header, configuration: Configuration, decidedIds: readonly Hex[], previousIds: readonly Hex[],
+): Hex[] {
   const [previousSettings, settings] = [round - 1, round].map((label) => configuration.getSettings(label));
   if (settings.final_round !== 0 && round > settings.final_round) return [];
-  const remainingIds = new Set(decidedIds);
+  const remainingIds = new Set(key_first_label === round ? decidedIds.filter((id) => decodeLabel(id) === round) : decidedIds);
   for (const id of previousIds) remainingIds.delete(id);
   const ids = [...remainingIds].sort();
   const previousLabelIds = ids.filter((id) => decodeLabel(id) === round - 1);

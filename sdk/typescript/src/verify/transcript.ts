@@ -3,8 +3,8 @@
 import { availableParallelism } from "node:os";
 import { throwIfAborted, waitForPromise } from "../client/abort.js";
 import {
-  adoptedAmendmentsSchema, check, checkEqual, type Configuration, type Header, headerSchema, LAST_KNOWN_MARKER, type Network, SUBMISSION_SIZE,
-  verifyHeader, ZERO_HASH,
+  adoptedAmendmentsSchema, check, checkEqual, type Configuration, type Header, headerSchema, jointKeySchema, LAST_KNOWN_MARKER,
+  type Network, SUBMISSION_SIZE, verifyHeader, ZERO_HASH,
 } from "../protocol/index.js";
 import * as json from "../protocol/json.js";
 import { decisionSchema, extendConfiguration, verifyDecision } from "./decision.js";
@@ -19,6 +19,7 @@ import { readDecidedIds, readInputIds, verifyInputSet } from "./inputs.js";
 import { readListedJson, readManifest, verifyFiles } from "./manifest.js";
 import type { CheckedRound } from "./mix.js";
 import { verifyOutputs } from "./outputs.js";
+import { verifyRoundKeys } from "./round-keys.js";
 import { WorkerPool } from "./worker-pool.js";
 
 const SUBMISSIONS_PER_TASK = 64;
@@ -33,7 +34,7 @@ const commonRecords = {
   decision: decisionSchema,
 };
 const format1Schema = json.object({ ...commonRecords, shuffles: json.optionalArray(shuffleSchema), shares: json.optionalArray(shareSchema) });
-const format2Schema = json.object({ ...commonRecords, mix: mixSchema });
+const format2Schema = json.object({ ...commonRecords, key: json.optional(jointKeySchema, undefined), mix: mixSchema });
 type Records = json.Parsed<typeof format1Schema | typeof format2Schema>;
 
 export interface VerifyOptions {
@@ -88,6 +89,7 @@ export async function verifyTranscript(network: Network, directory: FileSource, 
   });
   const unknownMarker = configuration.getSettings(Infinity).markers.findLast((marker) => marker > LAST_KNOWN_MARKER);
   if (unknownMarker !== undefined) throw new UnknownMarkerError(round, unknownMarker, publisher);
+  const keyedNetwork = await checkPublisher("key", () => verifyRoundKeys(network, configuration, header, records));
   const authors = mix.listFileAuthors(publisher);
   for (const name of COMMON_FILE_NAMES) authors.set(name, { operator: publisher });
   const files = await verifyFiles(directory, manifest, authors);
@@ -99,14 +101,14 @@ export async function verifyTranscript(network: Network, directory: FileSource, 
     check((previousDecision !== undefined) === needsPreviousDecision(round, configuration), "previous_decision is missing or unexpected");
     if (previousDecision !== undefined) verifyDecision(network, round - 1, previousDecision);
   });
-  const decidedIds = await checkPublisher("batches", () => readDecidedIds(network, decision, previousDecision, files["batches.bin"]));
+  const decidedIds = await checkPublisher("batches", () => readDecidedIds(network, header, decision, previousDecision, files["batches.bin"]));
   const previousIds = await checkPublisher("previous_inputs", () => readInputIds(files["previous-inputs.bin"], previousHeader));
-  const inputSet = computeInputSet(round, configuration, decidedIds, previousIds);
+  const inputSet = computeInputSet(header, configuration, decidedIds, previousIds);
   await checkPublisher("input_set", () => verifyInputSet(header, inputSet, files["inputs.bin"]));
   await checkPublisher("submission_list", () => checkFileSize(files["submissions.bin"], SUBMISSION_SIZE * header.input_count));
 
   // Checks 15 to 27.
-  const checkedRound = { network, publisher, header, files, onProgress };
+  const checkedRound = { network: keyedNetwork, publisher, header, files, onProgress };
   throwIfAborted(signal);
   const pool = new WorkerPool(threadCount);
   let payloads: Uint8Array[];

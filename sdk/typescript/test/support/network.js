@@ -141,6 +141,14 @@ async function openNetwork(t, { file, issuerKeyText }) {
       nextRound++;
       return sendCommand({ action: "publishRound", networkId, isForged: true });
     },
+    /** Publishes the next round, which adopts a fresh key. Returns the key's first label. */
+    adoptKey() {
+      nextRound++;
+      return sendCommand({ action: "adoptKey", networkId });
+    },
+    async publishRoundsUntil(lastRound) {
+      while (nextRound <= lastRound) await this.publishRound();
+    },
     removeForgery: () => sendCommand({ action: "removeForgery", networkId }),
     /** Adds `count` submissions with random payloads to the next round, and returns their IDs. */
     addSubmissions: (count, label = nextRound) => sendCommand({ action: "addSubmissions", networkId, count, label }),
@@ -159,4 +167,9 @@ async function openNetwork(t, { file, issuerKeyText }) {
 /** Starts a network whose round 1 stays open for an hour. */
 export async function startNetwork(t, operatorCount = 5, operatorNames = []) {
   return openNetwork(t, await sendCommand({ action: "startNetwork", operatorCount, operatorNames }));
+}
+
+/** Like startNetwork, with key epochs. */
+export async function startRotatingNetwork(t) {
+  return openNetwork(t, await sendCommand({ action: "startNetwork", operatorCount: 3, hasKeyEpochs: true }));
 }

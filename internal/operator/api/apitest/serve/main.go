@@ -26,11 +26,15 @@ type request struct {
 	Label         uint64
 	Count         int
 	IsForged      bool
+	HasKeyEpochs  bool
 }
 
-func (r request) setOperatorNames(proposal *protocol.NetworkProposal) {
+func (r request) editProposal(proposal *protocol.NetworkProposal) {
 	for i, name := range r.OperatorNames {
 		proposal.Operators[i].Name = name
+	}
+	if r.HasKeyEpochs {
+		proposal.KeyEpochDuration = 20 * proposal.RoundDuration
 	}
 }
 
@@ -61,7 +65,7 @@ func main() {
 		var response any
 		switch cluster := clusters[r.NetworkID]; r.Action {
 		case "startNetwork":
-			response = addCluster(apitest.Start(scope, r.OperatorCount, r.setOperatorNames))
+			response = addCluster(apitest.Start(scope, r.OperatorCount, r.editProposal))
 		case "startSuccessor":
 			successor := cluster.StartSuccessor(scope)
 			for earlier := clusters[cluster.Predecessor]; earlier != nil; earlier = clusters[earlier.Predecessor] {
@@ -73,6 +77,8 @@ func main() {
 			if response = transcript.Header; r.IsForged {
 				cluster.SetFaults(apitest.Faults{Transcript: cluster.ForgeShuffle(transcript)})
 			}
+		case "adoptKey":
+			_, response = cluster.AdoptKey()
 		case "removeForgery":
 			cluster.SetFaults(apitest.Faults{})
 		case "addSubmissions":
