@@ -42,10 +42,12 @@ func (c *Client) Encrypt(
 	if label < 1 || label > protocol.MaxRound {
 		return nil, fmt.Errorf("%w: %d, expected 1 to %d", ErrWrongLabel, label, uint64(protocol.MaxRound))
 	}
-	encryptor, err := c.tracker.GetEncryptor(label)
-	if err == nil && !isKeyAbsent(issuerKey) {
-		err = c.checkIssuer(label, issuerKey)
+	if !isKeyAbsent(issuerKey) { // This comes first, because its request can also bring a new encryption key.
+		if err := c.checkIssuer(label, issuerKey); err != nil {
+			return nil, err
+		}
 	}
+	encryptor, err := c.tracker.GetEncryptor(label)
 	if err != nil {
 		return nil, err
 	}
@@ -59,6 +61,13 @@ func (c *Client) Encrypt(
 		}
 	}
 	return submissions, nil
+}
+
+// IsKeyOverdue reports whether no verified header determines the encryption key of label, and the latest
+// known key is scheduled to be replaced by then. It is offline: RefreshConfiguration or AdoptAmendments clears it.
+func (c *Client) IsKeyOverdue(label uint64) bool {
+	replacementLabel := c.Configuration().Keys().GetLatest().FirstLabel + c.network.GetEpochRoundCount()
+	return label >= replacementLabel && !c.view.IsKeyDetermined(label)
 }
 
 // Authorize checks each submission's proof and label, and signs all of them in

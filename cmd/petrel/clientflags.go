@@ -57,7 +57,7 @@ func bindClientFlags(command *cobra.Command, options *client.Options) (newClient
 // and returns a function that makes the client.
 func addIssuerClientFlags(command *cobra.Command) (newClient func() (*client.Client, error)) {
 	loadNetwork := addNetworkFlag(command)
-	path := command.Flags().String("amendments", "", "take added and revoked issuers from `FILE`, a saved /v1/amendments, instead of the operators")
+	path := command.Flags().String("amendments", "", "take issuers and encryption keys from `FILE`, a saved /v1/amendments, instead of the operators")
 	return func() (*client.Client, error) {
 		network, err := loadNetwork()
 		if err != nil {
@@ -77,7 +77,7 @@ func newAmendedClient(network *protocol.Network, amendmentsPath string) (*client
 	if err != nil {
 		return nil, err
 	}
-	offline := client.New(network, client.Options{Transport: offlineTransport{}})
+	offline := newOfflineClient(network)
 	if err := offline.AdoptAmendments(&document); err != nil {
 		return nil, newUsageError("%s: %w", amendmentsPath, err)
 	}
@@ -99,11 +99,15 @@ func readAmendments(path string) (document wire.Amendments, err error) {
 	return document, nil
 }
 
+func newOfflineClient(network *protocol.Network) *client.Client {
+	return client.New(network, client.Options{Transport: offlineTransport{}})
+}
+
 // offlineTransport sends nothing.
 type offlineTransport struct{}
 
 func (offlineTransport) RoundTrip(*http.Request) (*http.Response, error) {
-	return nil, errors.New("--amendments disables requests")
+	return nil, errors.New("the command is offline")
 }
 
 // checkLocation accepts the empty string, a URL or a directory.

@@ -18,8 +18,8 @@ func newIssuerAuthorizeCommand() *cobra.Command {
 signed. The label must be the open round or an adjacent one. If any check fails,
 nothing is printed.
 
-The key must be an issuer. To learn of added and revoked keys, the command asks
-the operators for the amendments. Without an answer it goes by the network file.`,
+The key must be an issuer. To learn of issuers and encryption keys, the command
+asks the operators for amendments. Without an answer it goes by the network file.`,
 		Args: cobra.MaximumNArgs(1),
 	}
 	newClient, loadIssuerKey := addIssuerClientFlags(command), addIssuerKeyFlag(command)

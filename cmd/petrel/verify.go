@@ -164,7 +164,7 @@ func (f verifyFlags) verifyEvidence(command *cobra.Command, source *client.Clien
 		}
 		document := map[string]any{"kind": evidence.Kind, "round": evidence.Round, "operator": evidence.Operator}
 		return f.printResult(command, document, "Valid evidence: %s%s in round %d.", evidence.Kind, accusation, evidence.Round)
-	})
+	}, func(format string, arguments ...any) { command.PrintErrf("Warning: "+format+".\n", arguments...) })
 	if errors.Is(err, audit.ErrEvidenceFile) {
 		return markUsageError(err)
 	} else if err == nil && itemCount == 0 {

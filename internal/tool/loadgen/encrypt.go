@@ -41,12 +41,13 @@ func (g *generator) chooseFirstRound(ctx context.Context, schedule []scheduledRe
 	}
 	totalCount := countScheduled(schedule)
 	sampleCount := min(totalCount, encryptionBlockSize)
+	label := max(g.Network.OpenRound(time.Now()), 1)
 	// The first call builds the key's tables, which must not count as time for each row.
-	if err := g.writeSubmissions(ctx, io.Discard, 1, 1); err != nil {
+	if err := g.writeSubmissions(ctx, io.Discard, label, 1); err != nil {
 		return 0, err
 	}
 	start := time.Now()
-	err := g.writeSubmissions(ctx, io.Discard, 1, sampleCount)
+	err := g.writeSubmissions(ctx, io.Discard, label, sampleCount)
 	predicted := time.Duration(safetyFactor * float64(time.Since(start)) * float64(totalCount) / float64(sampleCount))
 	return g.Network.OpenRound(time.Now().Add(predicted-schedule[0].offset)) + 1, err
 }

@@ -76,6 +76,11 @@ func (m *Monitor) Collect(metrics chan<- prometheus.Metric) {
 		"1 while a failure of this machine keeps the monitor from checking or saving.")
 	addGauge("upgrade_required", valueOf[s.needsUpgrade],
 		"1 if the network has adopted rules that this release does not know.")
+	key := s.current.client.Configuration().Keys().Find(s.current.latestRound + 1)
+	keyAge := max(time.Since(s.current.client.Network().Cutoff(max(key.FirstLabel, 1)-1)), 0)
+	addGauge("key_age_seconds", keyAge.Seconds(), "Time since the encryption key of the next round took effect.")
+	addGauge("key_lost", valueOf[key.IsLost(s.current.latestRound+1)],
+		"1 while rounds are empty because too few shares of their key are left.")
 	addGauge("last_amendment_timestamp_seconds", float64(times.Amendment),
 		"When the last amendment was reported, or 0.")
 	addGauge("last_new_issuer_timestamp_seconds", float64(times.NewIssuer),

@@ -6,8 +6,8 @@ import { FileStore, NativeIssuer, ThreadedIssuer } from "../dist/node/index.js";
 import { createRoundVerifier } from "../dist/verify/index.js";
 import { petrelPath } from "./support/cluster.js";
 import {
-  advanceClock, createTemporaryDirectory, decodePayload, editResponse, encodePayload, limitToPaths, startNetwork,
-  startRotatingNetwork,
+  advanceClock, createTemporaryDirectory, decodePayload, dropConnection, editResponse, encodePayload, limitToPaths,
+  startNetwork, startRotatingNetwork,
 } from "./support/network.js";
 
 /** Returns a network whose open round is the last label of its first key. */
@@ -96,6 +96,15 @@ test("a header with an altered key ID is refused, and an older header restores n
   await client.refreshConfiguration();
   assert.deepEqual(client.getProofScope(thirdLabel), scope);
   assert.throws(() => client.encrypt(encodePayload("a"), thirdLabel - 1), /the key of label 33 was replaced at label 34/);
+});
+
+test("a client without a header encrypts and saves nothing for a label after the first epoch", async (t) => {
+  const net = await startRotatingNetwork(t);
+  net.setFault(dropConnection);
+  const [client, store] = [net.createClient(), new FileStore(await createTemporaryDirectory(t))];
+  client.encrypt(encodePayload("a"), 20);
+  await assert.rejects(client.encryptOnce(store, "a", encodePayload("a"), { label: 21 }), /scheduled to be replaced/);
+  assert.equal(await store.getRecord("submission/a"), undefined);
 });
 
 test("without key epochs, a parsed network and header have no member that release 0.4.0 lacks", async (t) => {

@@ -49,6 +49,9 @@ export class KeyRing {
 
   /** Returns the network under the key of `label`, or under the last known key if the header does not reach `label`. */
   getKeyedNetwork(label: number): Network {
+    const { key_epoch_duration_seconds = Infinity, round_duration_seconds } = this.network;
+    const isOverdue = this.#header.round === 0 && label * round_duration_seconds > key_epoch_duration_seconds;
+    check(!isOverdue, `the network file's key is scheduled to be replaced by label ${label}: call refreshConfiguration`);
     const network = this.#findKeyedNetwork(label);
     check(network !== undefined, `no operator has served the key of label ${label}: call refreshConfiguration`);
     return network;

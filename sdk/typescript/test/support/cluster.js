@@ -14,11 +14,11 @@ export const petrelPath = join(repositoryDirectory, "bin", "petrel");
  * Starts `petrel cluster up` on free ports and waits until all operators are ready.
  * The caller must await `stop()`. The processes also exit if this one dies.
  */
-export async function startCluster({ operatorCount = 9, roundDuration = "10s" } = {}) {
+export async function startCluster({ operatorCount = 9, roundDuration = "10s", extraFlags = [] } = {}) {
   if (!existsSync(petrelPath)) throw new Error(`${petrelPath} does not exist: run "make build"`);
   const directory = await mkdtemp(join(tmpdir(), "petrel-cluster-"));
   const flags = `--base-port 0 --operators ${operatorCount} --round-duration ${roundDuration} --max-message-delay 500ms --release-delay 1s`;
-  const child = spawn(petrelPath, ["cluster", "up", "--dir", directory, ...flags.split(" ")], {
+  const child = spawn(petrelPath, ["cluster", "up", "--dir", directory, ...flags.split(" "), ...extraFlags], {
     env: { ...process.env, PETREL_EXIT_WITH_PARENT: "1" },
     stdio: ["pipe", "ignore", "pipe"],
   });
