@@ -57,7 +57,6 @@ test("each withdrawal across a rotation is paid once", { skip: sqliteSkipReason,
   while (!header.next_key_id) header = await observer.waitForRound(header.round + 1);
   const firstLabel = header.next_key_first_label;
   const lateAttempt = sendAttempt("late", { label: firstLabel - 1 }, () => observer.waitForRound(firstLabel - 1));
-  await observer.waitForRound(firstLabel - 6);
   async function runWallet(_, wallet) {
     for (let attempt = 0; !paidKeyIds.has(header.next_key_id); attempt++) await sendAttempt(`${wallet}/${attempt}`);
   }

@@ -76,10 +76,10 @@ function isContinuation(child: Batch, parent: Batch): boolean {
 
 /** Check 11. Returns the IDs in the decided batches. */
 export function readDecidedIds(
-  network: Network, header: Header, decision: Decision, previous: Decision | undefined, file: TranscriptFile,
+  network: Network, decision: Decision, previous: Decision | undefined, file: TranscriptFile, isKeyLost = false,
 ): Hex[] {
   const carriedTips = previous?.value.seals.flatMap((seal) => seal.tips.filter(({ label }) => label === previous.round)) ?? [];
-  const tips = header.key_lost ? [] : [...decision.value.seals.flatMap((seal) => seal.tips), ...carriedTips];
+  const tips = isKeyLost ? [] : [...decision.value.seals.flatMap((seal) => seal.tips), ...carriedTips];
   const batches = readBatches(network, file, tips.map(({ hash }) => hash));
   for (const { label, hash } of tips) check(batches.get(hash)?.label === label, `the decided batch ${hash} with label ${label} is missing`);
   const referencedHashes = new Set(tips.map(({ hash }) => hash));

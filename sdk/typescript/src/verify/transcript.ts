@@ -101,7 +101,8 @@ export async function verifyTranscript(network: Network, directory: FileSource, 
     check((previousDecision !== undefined) === needsPreviousDecision(round, configuration), "previous_decision is missing or unexpected");
     if (previousDecision !== undefined) verifyDecision(network, round - 1, previousDecision);
   });
-  const decidedIds = await checkPublisher("batches", () => readDecidedIds(network, header, decision, previousDecision, files["batches.bin"]));
+  const decidedIds = await checkPublisher("batches", () =>
+    readDecidedIds(network, decision, previousDecision, files["batches.bin"], header.key_lost));
   const previousIds = await checkPublisher("previous_inputs", () => readInputIds(files["previous-inputs.bin"], previousHeader));
   const inputSet = computeInputSet(header, configuration, decidedIds, previousIds);
   await checkPublisher("input_set", () => verifyInputSet(header, inputSet, files["inputs.bin"]));
