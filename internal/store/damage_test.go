@@ -2,6 +2,8 @@ package store
 
 import (
 	"errors"
+	"fmt"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"slices"
@@ -25,6 +27,31 @@ func TestTableThatTheManifestLosesIsDamage(t *testing.T) {
 	content[len(content)-20] ^= 1
 	requireNoError(t, os.WriteFile(slices.Max(paths), content, 0))
 	checkOpen(t, directory, Options{}, LossDamaged, 0)
+}
+
+// Each opening flushes a table. A scan does not open all of them, but a later read or compaction does.
+func TestAnyZeroedTableIsDamage(t *testing.T) {
+	for seed := range uint64(13) {
+		random, directory := rand.New(rand.NewPCG(seed, 0)), createDirectory(t)
+		for range 2 + random.IntN(4) {
+			store, err := Open(directory, Options{})
+			requireNoError(t, err)
+			for range random.IntN(5) {
+				write := machine.Write{Key: fmt.Sprintf("%c/%d/", "amz"[random.IntN(3)], random.IntN(2))}
+				if write.IsPrefixDelete = random.IntN(2) == 0; !write.IsPrefixDelete {
+					write.Key, write.Value = write.Key+"x", []byte{1}
+				}
+				requireNoError(t, store.Apply([]machine.Write{write}))
+			}
+			requireNoError(t, store.Close())
+		}
+		paths, _ := filepath.Glob(filepath.Join(directory, databaseName, "*.sst"))
+		path := paths[random.IntN(len(paths))]
+		content, err := os.ReadFile(path)
+		requireNoError(t, err)
+		requireNoError(t, os.WriteFile(path, make([]byte, len(content)), 0))
+		checkOpen(t, directory, Options{}, LossDamaged, 0)
+	}
 }
 
 func TestMissingOlderLogIsDamage(t *testing.T) {

@@ -104,6 +104,10 @@ func verifyDatabase(filesystem vfs.FS, path string) error {
 	if err := d.Scan("", func(string, []byte) error { return nil }); err != nil {
 		return err
 	}
+	// A scan does not open every table, but a later read or compaction does.
+	if err := d.runIfUsable(func() error { return d.pebble.CheckLevels(nil) }); err != nil {
+		return err
+	}
 	return d.loadCommitCount(filesystem, path)
 }
 
