@@ -5,6 +5,7 @@ import { once } from "node:events";
 import { readFileSync } from "node:fs";
 import { writeFile } from "node:fs/promises";
 import { join } from "node:path";
+import { createInterface } from "node:readline";
 import { test } from "node:test";
 import { setTimeout } from "node:timers/promises";
 import { createNativeVerifier } from "../dist/node/index.js";
@@ -150,6 +151,21 @@ test("the verifier follows moved operators, and serves a callback and followOutp
   await settleRounds(net.createClient({ onRetry: assert.fail }), store, 1, { verifyRound });
   assert.deepEqual(outputs.map(({ index }) => index), [0, 1, 2]);
   assert.deepEqual((await net.createClient().followOutputs({ verifyRound }).next()).value, outputs[0]);
+});
+
+test("a worker of the pool checks the round", { skip }, async (t) => {
+  const wallet = await openWallet(t, 3);
+  await wallet.net.publishRound();
+  const secretPath = join(await createTemporaryDirectory(t), "workers.secret");
+  await writeFile(secretPath, "5".repeat(64));
+  const worker = spawn(petrelPath, ["verify-worker", "--listen", "127.0.0.1:0", "--worker-secret", secretPath]);
+  t.after(() => worker.kill("SIGKILL"));
+  const lines = createInterface({ input: worker.stderr })[Symbol.asyncIterator]();
+  const [, address] = /address=(\S+)/.exec((await lines.next()).value);
+  const verifyRound = createNativeVerifier({ executable: petrelPath, pool: { workers: [address], secretPath } });
+  await wallet.settle({ verifyRound }, wallet.net.createClient({ onRetry: assert.fail }));
+  assert.match((await lines.next()).value, /checked a range.* round=1 row_count=3 /);
+  await wallet.expectPayments();
 });
 
 test("a missing package is named at the start", () => {
