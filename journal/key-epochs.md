@@ -95,7 +95,7 @@ again in the 58th, and all 58 transcripts verified. A second lost key costs 16 m
 - Five operators, one with two workers, went through ten rotations in 212 rounds of 1 s under load, with killed operators, a killed worker and deleted data directories. All 4,257 receipts were honoured once, and the slowest round took
   4.6 s. A client with only the network file verified 214 rounds under 11 keys.
 - With nine operators and load up to the very cutoff, 40 of 4,000 submissions in eight rounds around a boundary were refused as expired. That is the cost of the rule that a key's last label has one round.
-- The simulation passed 700 seeds with nine operators and 20 with thirteen, each through one rotation or more. A seed costs about 0.6 s of CPU time, so the planned 15,000 were not run.
+- The simulation passed 3,200 seeds with nine operators and 270 with thirteen, each through one rotation or more, before claims of a lost share could expire. No seed found a fault. One costs about 0.6 s of CPU time, so the planned 15,000 were not run.
 - We removed five rules in turn. Two tests still passed: one submitted its late batch after the label had expired anyway, and the other delivered the withheld approval before the early erasure could happen. Both now fail without their rule.
 - A zero key ID first meant "unknown". `petrel demo` times a sample in a network without an ID, and broke.
 
