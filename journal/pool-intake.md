@@ -69,6 +69,15 @@ There is now one pass, in `batcher.go`, and one function that signs. A process s
 header, and the machine stores both in one commit. So the records are as before, and old data directories need no migration. A batch that no longer fits its screening returns to the queue, which
 replaced forwarding it to the coordinator. A separate file for the in-process worker's bodies was rejected: it would add a sync to every receipt of the default operator.
 
+Three operators without workers and the load generator shared four cores, for 4 s each, with the two builds in turn. An earlier series beside a compiler was discarded.
+
+| Submissions a second | Build | Median, ms | p99, ms |
+|---|---|---|---|
+| 40 | Two passes (9907aaf) | 9, 10, 9 | 29, 29, 30 |
+| | One pass (4401363) | 9, 11, 10 | 29, 27, 25 |
+| 2,000 | Two passes | 43, 37, 34 | 82, 120, 78 |
+| | One pass | 33, 32, 38 | 89, 71, 93 |
+
 A worker stores a peer's batch before the machine applies the quotas. Asking first would cost a round trip and state at the coordinator. Instead each worker takes at most twice its share of a source's quota, and only from that source itself.
 
 ## Between operators
@@ -90,7 +99,7 @@ A temporary log line for each call showed that to be wrong. These are bytes for 
 | Each ID repeated its label. | 51.5 | Runs with one label: 43 |
 
 The test has its rounds of 20 s again. It now also waits with the second half of its load until 0.3 s before the cutoff, since a fast machine did not cross it.
-It then measured 73.0 and 74.5 bytes on two cores.
+It then measured 73.0 and 74.5 bytes on two cores, and 77.4 on four saturated ones. It was not repeated on one core, where it had given 137 and 174.
 
 A batch beyond its source's quota is stored only after its child, so replies that overtake each other could slow a fetch from a flooded label. The requester therefore says whether it allows any order.
 A worker now takes a batch from any peer, and charges the sender's quota and not the source's. The old rule refused relayed batches to protect the source's quota; the replaced test checks that protection directly.

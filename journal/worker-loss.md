@@ -99,3 +99,10 @@ process that keeps restarting shows no leak.
   the checker's retries grew to 7,000 open requests and 6.6 GB, and it sent nothing in time after round 10. The runs below have at most 1,500 rows a round, and so one range.
 - **A paused worker looked like a late reply,** because only coordinators are probed. A request to a worker is now excused while its operator has an injected fault.
 
+**The long run fails, and is far short of two hours.** It had 120 faults in 31 minutes, of every kind, beside other tests on the same four cores. Of 60,476 submissions, 58,901 got a receipt, and the checker found no violation of P1 to P6 in
+91 rounds. The slowest took 6.6 s.
+
+| Finding | Cause |
+|---|---|
+| An operator never started again, which ended the run before its final checks of catch-up and memory. | [A bug in the store](bugs/zeroed-table-stops-operator.md), now fixed |
+| Three replies took 3.09 to 3.23 s. | They fell into a round with two operators affected, while a whole test suite ran on the same cores. We count them as [the lack of CPU time](bugs/replies-over-three-seconds.md), but did not measure that. |
