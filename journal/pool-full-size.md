@@ -140,3 +140,8 @@ That benchmark met only light steal, and no collapse. Medians were equal. The sl
 ## The sixth question
 
 So the cause is BBR's stale rate, the small send backlog under slow wake-ups, or the serial exchange and write of a column. Twenty rounds of 750,000 rows on R4, with the variant changing every round, separate them on the same hosts.
+
+## The seventh question
+
+With the changes of [slow-workers.md](slow-workers.md), what do 6,000,000 and 750,000 rows take on R4, against the first full-size pool on the same machines? What do 100,000 single requests a second take,
+and the target itself: a region lost in the burst, and a fourth operator frozen during its proof? The four machines of an auditor then verify such a round. None of these fits on one machine.
