@@ -58,7 +58,25 @@ Five operators shared two cores of a machine that other programs also loaded. Th
 | | Rows a second, from the first cutoff to the last publication with rows | 2,040 | 2,000 and 1,760 |
 | 4,000 a second for 16 rounds of 12 s | Slowest round | 218 s, on another day | 65 and 71 s |
 
-What is published under overload was not compared with isolated rounds, because the machine's speed varied more than the difference would.
+### Against isolated rounds
+
+Five operators shared three threads, each with a limit of 667 MiB, while the machine's load average was 85 to 125. They got 5,500 a second for 20 rounds of 12 s, which is 2.3 times what they published.
+Two isolated rounds ran before that and two after it, each with 25,400 to 29,900 rows that arrived in 4 s.
+
+| | Isolated | Overloaded | Ratio |
+|---|---|---|---|
+| Rows a second, from the cutoff | 2,950 to 3,400 | 2,390 | **0.76** |
+| Rows a second, from the first submission | About 2,100 | 2,280 | 1.09 |
+| An operator's CPU time for a row, idle work included | 300 to 377 µs | 265 µs | |
+
+All 633,902 receipts were published, the slowest round took 78 s, the peak memory was 622 MiB, and 99% of the refusals took under 0.9 s. An earlier run on a busier machine had a ratio of 0.58 against larger
+isolated rounds, and a p99 of 9.6 s for refusals while a compiler shared the generator's thread.
+
+**The goal of 0.85 is missed if an isolated round counts from its cutoff.** It has verified its submissions, computed its pads and summed its rows by then. Under overload the three threads are saturated,
+and those steps are about a third of a profile, so no schedule can hide them.
+
+Separate machines do wait during the cascade. So an operator now computes the pads of a waiting round once the running one has its first stage, if they fit the memory. By calculation that saves the next first
+shuffler a tenth of a round's CPU time. The memory limit above leaves no room for them, and the gain is not measured.
 
 On nine pools of four machines with 22 GB free each, the first run stopped at 5,806,570 submissions. The coordinator's disk was still charged with 3.8 kB a row, although the workers keep the transcript, and no output named the limit.
 A pool's workers now count, and refusals, a metric and the log name the limit.
@@ -67,6 +85,7 @@ A pool's workers now count, and refusals, a metric and the log name the limit.
 
 A malicious entry ignores the capacity, and honest operators store and ack its quota of `max_round_size` submissions a label. Refusing those acks would not help, because the liars' own seals list the batches.
 `TestMaliciousEntryExceedsTheCapacityByItsQuotaAtMost` measures exactly that excess for one liar. Four that show each honest operator different batches reach 20 times `max_round_size`, which [stays open](bugs/round-too-large.md).
+The simulation of that case now also fails above that factor.
 Liars that report a high speed raise the capacity to that of the fastest honest operator, and no further.
 
 ## Limits

@@ -135,4 +135,4 @@ That build also has every other change since the release, and the noise exceeds 
 - A flood of copies at the workers loads the coordinator as it would a single process.
 - The link scheduler does not see the backlog of batches that go to workers. Only the lane's wait for acks then makes an entry refuse.
 - If a worker fails between a header's sync and its broadcast, peers fetch that batch, which stalls the lane for up to a second. The second holder does not send it.
-- Workers serve no TLS, and do not reduce their threads under thousands of requests as the coordinator does.
+- Workers serve no TLS.
