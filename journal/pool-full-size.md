@@ -130,6 +130,14 @@ The answer is in [slow-workers.md](slow-workers.md), with the changes that follo
 
 Do those changes bring R4 to its goals, on hosts that steal time, and what does each phase take now? Only 36 machines have R4's tail, so this needs R4, with eight machines for single requests.
 
+Runs p to r are of commit 0c96b4bc, with added logging. Eight generators checked every receipt, and found no violation.
+
+| Run | Rows | Shuffles | Cutoff to publication | Receipt p99 | Note |
+|---|---|---|---|---|---|
+| p | 750,000 | 9 | 12.6 s | 0.6 s | One worker had 51% stolen. Its operator's slice was 1.3 s after all others. |
+| q | 6,000,000 | 9 | 76.8 s | 0.7 to 4.5 s | Three workers had 28% to 48% stolen. One shared its machine with the coordinator of the last shuffler, which was 26 s behind on batches at the cutoff. |
+| r | 988,766 | 9 | 38.6 s | 8.6 to 30 s | Invalid as a test of 100,000 single requests: the generators were still encrypting when the burst was due, and then opened all their connections at once. |
+
 ## The fifth question
 
 In those runs, machines with 20% to 45% stolen moved only 25 to 45 MB/s on the LAN and between regions, with half of their cores idle and no limit from the link scheduler. Is that BBR, whose window follows the
@@ -141,7 +149,26 @@ That benchmark met only light steal, and no collapse. Medians were equal. The sl
 
 So the cause is BBR's stale rate, the small send backlog under slow wake-ups, or the serial exchange and write of a column. Twenty rounds of 750,000 rows on R4, with the variant changing every round, separate them on the same hosts.
 
+They did not: [no variant differed](slow-workers.md#what-r4-showed-afterwards). The sixteen rounds of commit e4b5cac6 took 7.8 to 9.9 s, with a median of 9.1 s, all with nine shuffles.
+A round of 6,000,000 on the same machines (run t) took 50.1 s with nine shuffles, and receipts 0.67 s. Three of its workers had 26% to 40% stolen.
+
+| Phase | Half | 90% | Last | Computing | Transferring | Disk | Waiting, and for what | Stolen |
+|---|---|---|---|---|---|---|---|---|
+| Agreement | 0.25 | 0.28 | 0.42 | 1% | 0% | 0% | 99%: votes 40%, seals and the proposal 34%, batches 22% | 2% |
+| Cascade | 20.04 | 20.07 | 20.08 | 47% | 9% | 0% | 43%: stages 41% | 6% |
+| Proving | 32.10 | 32.12 | 32.12 | 77% | 11% | 0% | 11%: proofs 5%, columns 5% | 6% |
+| Verifying | 39.46 | 53.21 | 61.60 | 71% | 1% | 0% | 28%: the gate 11%, slices 7%, signatures 6% | 6% |
+| Decrypting | 49.89 | 61.67 | 69.26 | 62% | 6% | 0% | 32%: slices 16%, publication 7%, signatures 6% | 5% |
+| Publishing | 50.07 | 61.70 | 69.31 | 0% | 0% | 7% | 93%: signatures 92% | 1% |
+
+Its first column left the first shuffler at 3.2 s and the last at 11.7 s. The other nine followed at the pace of the slowest pool, 0.9 s each.
+
 ## The seventh question
 
 With the changes of [slow-workers.md](slow-workers.md), what do 6,000,000 and 750,000 rows take on R4, against the first full-size pool on the same machines? What do 100,000 single requests a second take,
 and the target itself: a region lost in the burst, and a fourth operator frozen during its proof? The four machines of an auditor then verify such a round. None of these fits on one machine.
+
+The first attempt (run u, commit ce390e4d) answered none of that. These machines included an older processor, five had 25% to 43% stolen, and we gave the generators too little time: they began
+12 s late, with a backlog. Operators then refused rows from 2,550,000 on, since their self-tests predicted over 60 s. After the round they reported 4,420,000, so the early figure was too low.
+A self-test now decodes twice and keeps the faster pass, because its 16 ms start on idle cores. Round 1 had 3,858,720 rows and eight shuffles, and took 62.9 s. Round 2 had the other 2,141,280, and took 31.1 s.
+Every receipt was published once, and its p99 was 38 s. We gave that cluster back.

@@ -31,8 +31,7 @@ func (m *Mixer) startSpeedMeasurement(spec job.MeasureSpeed) {
 	})
 }
 
-// measureSpeed decodes the identity, which takes as long as any other point.
-// A worker that would have no range in such a round takes the size of the last range.
+// measureSpeed gives a worker that would have no range in such a round the size of the last range.
 func (w *Worker) measureSpeed(ctx context.Context, spec job.MeasureSpeed) (time.Duration, error) {
 	roundSize := spec.RowCount
 	if spec.UsesAllWorkers {
@@ -40,6 +39,17 @@ func (w *Worker) measureSpeed(ctx context.Context, spec job.MeasureSpeed) (time.
 	}
 	ranges := w.layout.GetPartition(roundSize)
 	rowCount := spec.RowCount * ranges.CountRows(min(w.layout.Index, ranges.CountRanges()-1)) / roundSize
+	duration, err := timeDecoding(ctx, rowCount)
+	if err != nil || !spec.UsesAllWorkers {
+		return duration, err
+	}
+	// A self-test starts on idle cores, which a busy host can take as long to wake as the test runs.
+	warmDuration, err := timeDecoding(ctx, rowCount)
+	return min(duration, warmDuration), err
+}
+
+// timeDecoding decodes the identity, which takes as long as any other point.
+func timeDecoding(ctx context.Context, rowCount int) (time.Duration, error) {
 	encodings, startedAt := make([]byte, group.BlockPointCount*group.PointSize), time.Now()
 	ctx = parallel.WithNiceness(ctx, criticalNiceness)
 	err := batch.ForEachBlock(ctx, rowCount*elgamal.ColumnCount, func(space *batch.Workspace, start, end int) error {
