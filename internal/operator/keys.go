@@ -84,10 +84,10 @@ func (o *Operator) describeKey(status *replica.Status) *wire.KeyStatus {
 
 func (n *node) collectKey(status wire.Status, samples chan<- prometheus.Metric) {
 	o, key, w := n.operator, status.Key, sampleWriter{samples, nil}
-	if key == nil {
-		return
-	}
 	epochSeconds := float64(o.network.GetEpochRoundCount()) * o.network.RoundDuration.Seconds()
+	if key == nil {
+		key, epochSeconds = &wire.KeyStatus{}, 0
+	}
 	w.writeGauge("petrel_key_age_seconds", key.AgeSeconds,
 		"Time since the open round's encryption key came into force.")
 	w.writeGauge("petrel_key_epoch_seconds", epochSeconds, "The scheduled lifetime of an encryption key.")
