@@ -25,9 +25,17 @@ export function setContent(id: string, ...children: Content[]): void {
   replacement.append(...children);
   if (renderedMarkup.get(id) === replacement.innerHTML) return;
   renderedMarkup.set(id, replacement.innerHTML);
-  const focused = element.querySelector(":focus");
+  const focused = getFocusedDescendant(id);
   element.replaceChildren(...replacement.childNodes);
-  if (focused) (document.getElementById(focused.id) ?? element).focus({ preventScroll: true });
+  if (!focused) return;
+  const target = document.getElementById(focused.id) ?? element.closest<HTMLElement>("[tabindex]");
+  target?.focus({ preventScroll: true });
+}
+
+/** Unlike :focus, this also finds the element while the window is in the background. */
+export function getFocusedDescendant(id: string): Element | undefined {
+  const { activeElement } = document;
+  return activeElement && getElement(id).contains(activeElement.parentNode) ? activeElement : undefined;
 }
 
 export function createNotice(tone: Tone, title: string, ...detail: Content[]): HTMLElement {

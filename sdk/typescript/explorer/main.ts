@@ -1,12 +1,12 @@
 // The entry point of the explorer page. `npm run explorer` bundles it into internal/operator/explorer/static.
 
 import { fetchSnapshot, type Snapshot } from "./api.js";
-import { getElement } from "./dom.js";
+import { getElement, getFocusedDescendant } from "./dom.js";
 import { renderOpenRound, renderOverview, renderUnreachable } from "./overview.js";
 import { attachReceiptForm, updateVerdicts } from "./receipt.js";
 import { renderRoundDetail } from "./round-detail.js";
 import { attachJumpForms, renderRoundList } from "./round-list.js";
-import { parseRoute, RoundCache, selectRounds } from "./rounds.js";
+import { PAGE_SIZE, parseRoute, RoundCache, type Selection, selectRounds } from "./rounds.js";
 
 const POLL_INTERVAL_MILLISECONDS = 2000;
 const COUNTDOWN_INTERVAL_MILLISECONDS = 250;
@@ -16,6 +16,18 @@ const PLACEHOLDER_DELAY_MILLISECONDS = 300;
 let cache = new RoundCache();
 let snapshot: Snapshot | undefined;
 let linkedRound: number | string | undefined;
+/** Undefined after a change of the route or of the network. */
+let renderedSelection: Selection | undefined;
+
+/** A cutoff must not remove the link or the button that has the keyboard focus, so its round stays on the page. */
+function selectCurrentRounds(current: Snapshot): Selection {
+  const route = parseRoute(location.hash);
+  const round = getFocusedDescendant("round") && renderedSelection?.selectedRound;
+  const selection = selectRounds(current, route, cache, { round });
+  const focusedRound = Number(getFocusedDescendant("rounds")?.getAttribute("data-round"));
+  if (!renderedSelection || !focusedRound || selection.listedRounds.includes(focusedRound)) return selection;
+  return selectRounds(current, route, cache, { from: focusedRound + PAGE_SIZE - 1 });
+}
 
 /** A link to a round behaves like a link to an anchor, because on a phone the detail is off screen. */
 function scrollToRound(): void {
@@ -27,7 +39,8 @@ function scrollToRound(): void {
 
 function renderRounds(): void {
   if (!snapshot) return;
-  const selection = selectRounds(snapshot, parseRoute(location.hash), cache);
+  const selection = selectCurrentRounds(snapshot);
+  renderedSelection = selection;
   renderRoundList(snapshot, selection, cache);
   renderRoundDetail(snapshot, selection, cache);
   const round = selection.route.invalidValue ?? selection.route.round;
@@ -38,10 +51,10 @@ function renderRounds(): void {
 async function updateRounds(): Promise<void> {
   if (!snapshot) return;
   const timer = setTimeout(renderRounds, PLACEHOLDER_DELAY_MILLISECONDS);
-  await cache.loadRounds(snapshot, selectRounds(snapshot, parseRoute(location.hash), cache));
+  await cache.loadRounds(snapshot, selectCurrentRounds(snapshot));
   clearTimeout(timer);
   renderRounds();
-  if (await cache.searchOlderRounds(snapshot, selectRounds(snapshot, parseRoute(location.hash), cache))) await updateRounds();
+  if (await cache.searchOlderRounds(snapshot, selectCurrentRounds(snapshot))) await updateRounds();
 }
 
 async function pollOperator(): Promise<void> {
@@ -49,7 +62,10 @@ async function pollOperator(): Promise<void> {
     try {
       const current = await fetchSnapshot(snapshot);
       // Round numbers restart when a successor network takes over the address.
-      if (current.network !== snapshot?.network) cache = new RoundCache();
+      if (current.network !== snapshot?.network) {
+        cache = new RoundCache();
+        renderedSelection = undefined;
+      }
       snapshot = current;
       renderOverview(snapshot);
     } catch (error) {
@@ -62,7 +78,10 @@ async function pollOperator(): Promise<void> {
   setTimeout(() => void pollOperator(), POLL_INTERVAL_MILLISECONDS);
 }
 
-addEventListener("hashchange", () => void updateRounds());
+addEventListener("hashchange", () => {
+  renderedSelection = undefined;
+  void updateRounds();
+});
 addEventListener("click", ({ target }) => {
   // A link to the round that is already selected causes no hashchange.
   if (target instanceof HTMLAnchorElement && target.href === location.href && linkedRound !== undefined) scrollToRound();

@@ -71,7 +71,7 @@ function* createAlerts({ network, status, finalRound }: Snapshot): Generator<HTM
     yield createNotice("warning", "Transcripts are being copied.", `${counts} Withdrawals are not affected. Operators should replace no disk yet.`);
   }
   if (status.evidence_count > 0) {
-    const link = createElement("a", { href: "v1/evidence", download: "evidence.json" }, "the evidence");
+    const link = createElement("a", { id: "evidence", href: "v1/evidence", download: "evidence.json" }, "the evidence");
     yield createNotice("warning", "This operator reports misbehaviour.", "Check ", link, " with ", createElement("code", {}, "petrel verify --evidence"), ".");
   }
   if (finalRound !== Infinity) yield createNotice("warning", `Round ${finalRound} is this network's final round.`, `It takes no submission after ${formatTime(getCutoffTime(network, finalRound))}.`);

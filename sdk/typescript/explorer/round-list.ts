@@ -37,7 +37,8 @@ export function renderRoundList(snapshot: Snapshot, selection: Selection, cache:
   }
   const rows = selection.listedRounds.map((round) => {
     const href = formatRoute({ round, from: from < selection.newestRound ? from : undefined });
-    const link = createElement("a", { id: `round-${round}`, href, "aria-label": `Round ${round}`, "aria-current": String(round === selection.selectedRound) }, String(round));
+    const labels = { "aria-label": `Round ${round}`, "aria-current": String(round === selection.selectedRound) };
+    const link = createElement("a", { id: `round-${round}`, href, "data-round": String(round), ...labels }, String(round));
     const cells = describeRound(snapshot, cache.getRound(snapshot, round)).map((content) => createElement("td", {}, content));
     return createElement("tr", {}, createElement("th", { scope: "row" }, link), ...cells);
   });

@@ -45,16 +45,19 @@ export function formatRoute({ round, from }: Route): string {
   return `#${[round && `round=${round}`, from && `from=${from}`].filter(Boolean).join("&") || "latest"}`;
 }
 
-export function selectRounds(snapshot: Snapshot, route: Route, cache: RoundCache): Selection {
+/** `pinned` replaces the defaults of `route`. */
+export function selectRounds(snapshot: Snapshot, route: Route, cache: RoundCache, pinned: Route): Selection {
   const newestRound = getLastClosedRound(snapshot);
-  const from = Math.min(newestRound, route.from ?? (route.round && route.round <= newestRound - PAGE_SIZE ? route.round : newestRound));
+  const defaultFrom = route.round && route.round <= newestRound - PAGE_SIZE ? route.round : newestRound;
+  const from = Math.min(newestRound, route.from ?? pinned.from ?? defaultFrom);
   const listedRounds = Array.from({ length: Math.min(PAGE_SIZE, from) }, (_, index) => from - index);
   const nonEmptyRound = listedRounds.find((number) => {
     const round = cache.getRound(snapshot, number);
     return round && "input_count" in round && round.input_count > 0;
   });
   const olderRound = route.from === undefined ? cache.newestNonEmptyRound : undefined;
-  return { route, newestRound, listedRounds, selectedRound: route.invalidValue === undefined ? (route.round ?? nonEmptyRound ?? olderRound ?? from) : 0 };
+  const selectedRound = route.round ?? pinned.round ?? nonEmptyRound ?? olderRound ?? from;
+  return { route, newestRound, listedRounds, selectedRound: route.invalidValue === undefined ? selectedRound : 0 };
 }
 
 /** Holds the published rounds of the current selection. */

@@ -18,12 +18,20 @@ export interface Verdict {
 type Lookup = ProvenStatus | { status: "loading" | "pending" | "unknown" } | { status: "failed" | "invalid_proof"; error: unknown };
 type Message = [tone: Tone, title: string, ...detail: Content[]];
 
+const ID_SYNTAX = "An ID is a round number, a hyphen and 64 hexadecimal digits.";
+const MAX_QUOTE_LENGTH = 100;
+
 export function createVerdict(network: Network, item: TextItem): Verdict {
   switch (item.kind) {
     case "id":
       return new SubmissionVerdict(item.id, undefined);
     case "ambiguous_id":
       return createAmbiguousVerdict(item.candidates);
+    case "malformed_id":
+      return createFixedVerdict(
+        ["bad", "Incomplete or mistyped ID.", `It was not looked up. ${ID_SYNTAX} Copy it again from your wallet.`],
+        item.text.length > MAX_QUOTE_LENGTH ? `${item.text.slice(0, MAX_QUOTE_LENGTH)}…` : item.text,
+      );
     case "inconsistent":
       return describeInvalidReceipt("it has two values for one member, such as submission_id");
     case "receipt":
@@ -41,7 +49,7 @@ export function createVerdict(network: Network, item: TextItem): Verdict {
     case "incomplete":
       return createFixedVerdict(["bad", "Incomplete receipt.", "Part of it is missing or damaged. Copy it again, from the first { to the last }."]);
     case "unrecognized":
-      return createFixedVerdict(["bad", "Not a submission ID or a receipt.", "An ID is a round number, a hyphen and 64 hexadecimal digits."]);
+      return createFixedVerdict(["bad", "Not a submission ID or a receipt.", ID_SYNTAX]);
   }
 }
 
@@ -81,6 +89,8 @@ function describeAbsence(headers: Header[]): Message {
 }
 
 class SubmissionVerdict implements Verdict {
+  static #instanceCount = 0;
+  readonly #linkId = `verdict-${SubmissionVerdict.#instanceCount++}`;
   #lookup: Lookup = { status: "loading" };
   /** The operator's latest round when `#lookup` was requested. */
   #checkedRound = 0;
@@ -119,7 +129,7 @@ class SubmissionVerdict implements Verdict {
       case "invalid_proof":
         return ["bad", "This operator sent an invalid proof.", `Ask another operator. ${formatSentence(formatError(lookup.error))}`];
       case "published": {
-        const link = createElement("a", { href: formatRoute({ round: lookup.round }) }, `round ${lookup.round}`);
+        const link = createElement("a", { id: this.#linkId, href: formatRoute({ round: lookup.round }) }, `round ${lookup.round}`);
         const cutoff = formatTime(getCutoffTime(snapshot.network, lookup.round));
         return ["good", "Published.", "It is in ", link, `, which closed on ${cutoff}. Your browser checked the proof. The payout is now up to your wallet's provider.`];
       }

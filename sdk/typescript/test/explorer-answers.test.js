@@ -24,9 +24,15 @@ testExplorer("each pasted item gets one verdict, and no ID is guessed", async (n
   await net.publishRound();
   const line = JSON.stringify(receipt);
   const [published, unclear, incomplete, ignored] = ["Published.", "Not a submission ID as it stands.", "Incomplete receipt.", "Other text was ignored."];
+  const mistyped = "Incomplete or mistyped ID.";
   await openPage();
   await waitForText("#source", "Served by");
   const cases = [
+    ...[second.slice(0, -1), `${second}0`, `${second.slice(0, 30)}O${second.slice(31)}`, second.slice(3)].map((text) => [
+      `My withdrawals ${first} and ${text} have not arrived`, published, mistyped,
+    ]),
+    [`  - ${first.slice(0, 40)}\n    ${first.slice(40)}\n  - ${second.slice(0, 40)}\n    ${second.slice(41)}`, published, mistyped],
+    [JSON.stringify({ withdrawals: [first, second] }), published, published],
     ...["\n> ", " ", "\u200b"].map((gap) => [`> code: 1${gap}${first.slice(1)}`, published]),
     [`11\n${first.slice(2)}`, published],
     ...["=E2=80=98", "=20", "=09", "=3D", "="].map((escape) => [`id${escape}${first.slice(0, 40)}=\n${first.slice(40)}=E2=80=99.`, published]),
@@ -53,6 +59,38 @@ testExplorer("each pasted item gets one verdict, and no ID is guessed", async (n
   const verdict = await page.textContent("#receipt-result");
   assert.match(verdict, /typing error.*Paste the receipt/);
   assert.doesNotMatch(verdict, /refund|repeat/);
+});
+
+testExplorer("the keyboard focus survives a cutoff", async (net, { page, openPage, waitForText, submitReceipt }) => {
+  const published = await net.createClient().submit(net.createSubmission("a"));
+  for (let round = 1; round <= 12; round++) await net.publishRound();
+  const getFocusedText = () => page.evaluate(() => globalThis.document.activeElement.textContent);
+  const publishRound = async (payload) => {
+    const { round } = await net.publishRound([payload]);
+    await page.waitForResponse(async (response) => response.url().endsWith("/v1/status") && (await response.json()).latest_round === round);
+    await page.waitForResponse("**/v1/status");
+  };
+  await openPage();
+  await waitForText("#round-audit", "--round 1");
+
+  await page.focus("#copy-command");
+  await publishRound("b");
+  await page.keyboard.press("Enter");
+  await waitForText("#copy-command:focus", "Copied");
+  assert.match(await page.evaluate(() => navigator.clipboard.readText()), /--round 1$/);
+
+  await page.focus("#round-2");
+  await waitForText("#round-title", "Round 13");
+  await publishRound("c");
+  assert.equal(await getFocusedText(), "2");
+
+  await submitReceipt(`${published.submission_id}\n14-${"0".repeat(64)}`);
+  await waitForText("#receipt-result", /^Published.*Not received/);
+  await page.keyboard.press("Tab");
+  await net.publishRound();
+  await waitForText("#receipt-result", "Not in rounds 14 and 15");
+  assert.equal(await getFocusedText(), "round 1");
+  await page.waitForSelector("#round-15");
 });
 
 testExplorer("an operator that was paused shows no times and raises no alarm", async (net, { page, openPage, waitForText, overrideResponse }) => {

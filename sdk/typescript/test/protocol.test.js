@@ -69,7 +69,7 @@ describe("splitReceiptText", () => {
       [`[${line},${line.slice(0, 99)}`, "receipt incomplete"],
       [JSON.stringify({ results: [{ receipt }, { problem: { code: "expired" } }] }), "receipt problem"],
       [`{"results":[{"receipt":${line}},{"rec`, "receipt incomplete"],
-      [`hello\n${receipt.submission_id.slice(0, -1)}\n{}\n${line}`, "unrecognized unrecognized unrecognized receipt"],
+      [`hello\n${receipt.submission_id.slice(0, -1)}\n{}\n${line}`, "unrecognized malformed_id unrecognized receipt"],
       ["[".repeat(1_000_000), "incomplete"],
       [" \n", ""],
     ]) {
@@ -112,12 +112,42 @@ describe("splitReceiptText", () => {
     for (let index = id.length - 64; index < id.length; index++) {
       assert.deepEqual([...splitReceiptText(`> ${id.slice(0, index)}\r\n> ${id.slice(index)}`)], [{ kind: "id", id }]);
     }
-    assert.equal(listKinds(`${id.slice(0, -1)}\n${id}`), "unrecognized id");
+    assert.equal(listKinds(`${id.slice(0, -1)}\n${id}`), "malformed_id id");
+  });
+
+  test("joins an ID that wraps onto an indented line", () => {
+    const id = receipt.submission_id;
+    for (let index = id.length - 64; index < id.length; index++) {
+      for (const gap of ["\n    ", "  \r\n\t", "\n>   ", "\n\u00a0\u00a0"]) {
+        assert.deepEqual([...splitReceiptText(`- ${id.slice(0, index)}${gap}${id.slice(index)}`)], [{ kind: "id", id }]);
+      }
+    }
+  });
+
+  test("gives an ID with one typing error at any index its own item", () => {
+    const id = receipt.submission_id;
+    for (let index = 0; index < id.length; index++) {
+      for (const replacement of ["", "O", "é", " ", ".", "–", "\n  ", id[index].repeat(2), `${id[index]} `]) {
+        const mistyped = id.slice(0, index) + replacement + id.slice(index + 1);
+        const texts = [
+          `My withdrawals ${id} and ${mistyped} have not arrived`, `${mistyped}, ${id}`, `${mistyped}\n${mistyped}`,
+          JSON.stringify([id, mistyped]),
+        ];
+        for (const text of texts) assert.equal(listKinds(text).match(/id\b/g)?.length, 2, text);
+      }
+    }
+    assert.equal(listKinds(JSON.stringify({ ids: [id, id.slice(0, -1)], root: "a".repeat(64) })), "id malformed_id");
+    assert.equal(listKinds(`${id} ${id.slice(0, 14)}… ${id.slice(-64)}`), "id malformed_id malformed_id");
+  });
+
+  test("takes no date, telephone number or UUID for an ID", () => {
+    const prose = "On 2027-01-10 12:30, 10-12 Feb 2027, call 030-123456789 about 123e4567-e89b-12d3-8456-4266a4174000";
+    assert.equal(listKinds(`${prose} and ${receipt.submission_id}`), "id");
   });
 
   test("takes linear time on repetitive text", () => {
     const startTime = process.cpuUsage();
-    for (const unit of ["{\n", '["1-', '[{"a":', '{"results":[', "> ", " ", "\n", "1-a\n", "0", '{"label"']) listKinds(unit.repeat(20_000));
+    for (const unit of ["{\n", '["1-', '[{"a":', '{"results":[', "> ", " ", "\n", "1-a\n", "0", "1 ", "1-a ", '{"label"']) listKinds(unit.repeat(20_000));
     assert.ok(process.cpuUsage(startTime).user < 10e6);
   });
 });

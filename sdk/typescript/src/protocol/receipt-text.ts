@@ -148,7 +148,12 @@ function findBareIds(text: string): IdMatch[] {
   const hasReceipt = text.startsWith("{") || RECEIPT_PART.test(removeWhitespace(text));
   const isMember = ({ start, end }: IdMatch): boolean =>
     getContextBefore(text, start).endsWith('":"') || (text[end] === '"' && getContextAfter(text, end).startsWith('","round"'));
-  return [...findIds(text)].filter((match) => !(hasReceipt && isMember(match)));
+  return [...findIds(text)].filter((match) => !(hasReceipt && (isMember(match) || isBareHash(match.item))));
+}
+
+/** JSON documents have many hashes that are no part of an ID. */
+function isBareHash(item: TextItem): boolean {
+  return item.kind === "malformed_id" && !item.hasLabel;
 }
 
 function tryParse(text: string): unknown {
@@ -183,7 +188,7 @@ function classifyValue(value: unknown): TextItem[] {
 }
 
 function classifyElement(element: unknown): TextItem[] {
-  if (typeof element === "string") return parseIds(element);
+  if (typeof element === "string") return listItems(findIds(element));
   const wrapper = Object(element) as Record<string, unknown>;
   const value = Object(wrapper.receipt ?? wrapper.problem ?? wrapper) as Record<string, unknown>;
   if ("batch" in value || "path" in value) {
@@ -191,11 +196,22 @@ function classifyElement(element: unknown): TextItem[] {
     return [shownIds[0] === shownIds[1] ? { kind: "receipt", value } : { kind: "inconsistent" }];
   }
   if ("code" in value) return [{ kind: "problem", value, isMissingReceipt: "problem" in wrapper }];
-  return parseIds(typeof value.submission_id === "string" ? value.submission_id : "").map((item) => ({ ...item, isMissingReceipt: "published_round" in value }));
+  const matches = typeof value.submission_id === "string"
+    ? findIds(value.submission_id)
+    : listStrings(value).flatMap((text) => [...findIds(text)].filter(({ item }) => !isBareHash(item)));
+  return listItems(matches).map((item) => ({ ...item, isMissingReceipt: "published_round" in value }));
 }
 
-/** Returns the submission IDs in a line, such as "receipt for ID" in a log. */
-function parseIds(line: string): TextItem[] {
-  const items = Array.from(findIds(line), ({ item }) => item);
+/** Returns the names and the strings in `document`, level by level. Recursion would overflow the stack on deep nesting. */
+function listStrings(document: unknown): string[] {
+  const values = [document];
+  for (const value of values) {
+    if (typeof value === "object") for (const entry of Object.entries(value ?? {})) values.push(...entry);
+  }
+  return values.filter((value) => typeof value === "string");
+}
+
+function listItems(matches: Iterable<IdMatch>): TextItem[] {
+  const items = Array.from(matches, ({ item }) => item);
   return items.length > 0 ? items : [{ kind: "unrecognized" }];
 }
