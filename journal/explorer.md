@@ -19,3 +19,22 @@ with its own last content. The old test asserted the reset, and so had kept the 
 height of the help text, and "Served by 1 University of Waterloo" read as a count.
 
 **Left:** an expiry on the page rests on one operator's signed headers. The page refunds nothing, and cannot ask the others.
+
+## Causes, the chart and mistyped IDs
+
+**Problem.** The page showed a round of 40.8 s above a timeline of 5.6 s, because the timeline omitted a late start. Of two IDs in one
+sentence, a mistyped one got no verdict: the parser reported other text only for lines without an ID.
+
+| Question | Options | Choice |
+|---|---|---|
+| A mistyped ID | Look up corrections: one missing digit has about 1,000. Warn about all other text: that hides the one warning that matters. | A second pass over the text between IDs joins words that are 80% hexadecimal, and quotes each result. A test makes nine kinds of error at every index. A transaction hash gets this verdict too. |
+| IDs in unknown JSON | `{"withdrawals": [A, B]}` got no lookup. | Search all its strings, but omit hashes without a label. |
+| The focus at a cutoff | Move it to the container; restore it by element ID; keep the round. | Keep the round. With a restored focus, Enter would copy the command of another round. |
+| The chart's data | A new endpoint; one request for each round. | The requests: 144 at the default duration, only while the chart is on screen, and at most 1,440. An endpoint would cover a day of shorter rounds. |
+| Rounds that share a column | The mean, a sample, or the maximum. | The maximum, on an axis that is never clipped. An outage of hours then flattens the other bars. |
+| A missed round in the chart | Omit it, as the list does, or draw the time until the operator caught up. | Draw it hatched. A gap would hide the rounds of an outage. |
+| A pause below 5 s | Subtract it from the bars, or state no durations. | No durations: a stored delay has a length, but no position in the timeline. |
+| The pools of peers | The status has only the serving operator's, and the content security policy forbids asking peers. | Each page shows its own pool. |
+
+**Failed:** the chart's legend always had the word "Overdue", which the test for false alarms rejected. It now has only the kinds in use.
+In the screenshots, a duration before an operator's index read as "1.5 s 3 Oslo", and the chart was two screens down without a link to it.

@@ -13,4 +13,4 @@ An independent model tester of the explorer found these faults in Chromium, on r
 | The default view opened an empty round | It searched only the list | It searches up to 1,000 rounds |
 | "0 have few copies" | A fixed sentence | Zero counts are omitted |
 
-Cost: an outage shows 3 s later, and a page of an idle network sends up to 1,000 more requests, one at a time. A pause below 5 s still counts in the times. Tests: `sdk/typescript/test/explorer-answers.test.js`, and `TestPauseMarksOnlyUnfinishedRounds` in `internal/operator/roundtrace`.
+Cost: an outage shows 3 s later, and a page of an idle network sends up to 1,000 more requests, one at a time. Tests: `sdk/typescript/test/explorer-answers.test.js`, and `TestPauseMarksOnlyUnfinishedRounds` in `internal/operator/roundtrace`.

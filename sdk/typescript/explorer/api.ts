@@ -15,6 +15,12 @@ export interface RoundProgress {
   timeline: TimelineEvent[];
 }
 
+export interface Delay {
+  cause: string;
+  operator?: number;
+  seconds: number;
+}
+
 export interface PublishedRound {
   round: number;
   header_hash: string;
@@ -25,10 +31,23 @@ export interface PublishedRound {
   published_at: string;
   /** Absent if the operator did not run from the cutoff to the publication. */
   usage?: unknown;
+  /** The longest first. */
+  delays?: Delay[];
+  skips?: { operator: number; reason: string }[];
   timeline: TimelineEvent[];
 }
 
 export type Round = PublishedRound | RoundProgress;
+
+/** The numbers are 0 unless the worker is connected. */
+export interface WorkerStatus {
+  name: string;
+  state: string;
+  core_count: number;
+  memory_limit_bytes: number;
+  disk_free_bytes: number;
+  peak_rss_bytes: number;
+}
 
 export interface Status {
   network_id: string;
@@ -48,6 +67,8 @@ export interface Status {
   evidence_count: number;
   /** Absent unless the network has key epochs. */
   key?: { first_label: number; next_id?: string; next_first_label: number };
+  /** Absent unless the operator is a pool. */
+  workers?: WorkerStatus[];
 }
 
 /** The operator's view at one instant. */

@@ -18,7 +18,7 @@ export interface TimelineRow {
   spans: Span[];
 }
 
-/** A round that starts later than this after its cutoff is drawn from its first event. */
+/** A round that starts later than this after its cutoff has a row of its own for that time. */
 const MAX_START_DELAY_MILLISECONDS = 10_000;
 
 function listTimes(round: Round, names: string[], operator?: number): number[] {
@@ -95,8 +95,10 @@ export function createTimelineRows(snapshot: Snapshot, round: Round): TimelineRo
   const firstTime = listTimes(round, ["sealed", "input_opened", "decided"])[0] ?? cutoff;
   const attemptTime = isSequential(round) ? 0 : (findLastTime("shuffled") ?? 0);
   const firstProofTime = listTimes(round, ["proved", "proof_received"]).find((time) => time >= attemptTime);
+  const isStartLate = firstTime - cutoff > MAX_START_DELAY_MILLISECONDS;
   return [
-    createStep("Agreement", firstTime - cutoff > MAX_START_DELAY_MILLISECONDS ? firstTime : cutoff, findLastTime("decided")),
+    createStep("Late start", isStartLate ? cutoff : undefined, firstTime),
+    createStep("Agreement", isStartLate ? firstTime : cutoff, findLastTime("decided")),
     ...createOperatorRows(snapshot, round),
     createStep("Verification", firstProofTime, findLastTime("chain_verified")),
     createStep("Release wait", findLastTime("chain_verified"), findLastTime("gate_opened")),

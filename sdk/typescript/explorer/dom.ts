@@ -62,3 +62,13 @@ export function createDescriptionList(values: Record<string, Content>): HTMLElem
   );
   return createElement("dl", {}, ...groups);
 }
+
+export function createBar(kind: string): HTMLElement {
+  return createElement("span", { class: `bar ${kind}` });
+}
+
+/** `labels` has the text for each kind of bar. */
+export function createLegend(labels: Record<string, string>, caption: string): HTMLElement {
+  const keys = Object.entries(labels).map(([kind, label]) => createElement("span", {}, createBar(kind), label));
+  return createElement("p", { class: "legend" }, ...keys, createElement("span", {}, caption));
+}

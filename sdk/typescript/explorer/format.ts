@@ -9,6 +9,10 @@ export function formatDuration(milliseconds: number): string {
   return `${Math.round(milliseconds / 3_600_000)} h`;
 }
 
+export function formatBytes(byteCount: number): string {
+  return byteCount < 2 ** 30 ? `${Math.round(byteCount / 2 ** 20)} MiB` : `${(byteCount / 2 ** 30).toFixed(1)} GiB`;
+}
+
 /** Formats as M:SS, or as H:MM:SS from one hour. */
 export function formatCountdown(milliseconds: number): string {
   const seconds = Math.ceil(milliseconds / 1000);

@@ -2,6 +2,8 @@
 
 import { fetchSnapshot, type Snapshot } from "./api.js";
 import { getElement, getFocusedDescendant } from "./dom.js";
+import { RoundHistory } from "./history.js";
+import { renderHistory } from "./history-chart.js";
 import { renderOpenRound, renderOverview, renderUnreachable } from "./overview.js";
 import { attachReceiptForm, updateVerdicts } from "./receipt.js";
 import { renderRoundDetail } from "./round-detail.js";
@@ -14,6 +16,8 @@ const COUNTDOWN_INTERVAL_MILLISECONDS = 250;
 const PLACEHOLDER_DELAY_MILLISECONDS = 300;
 
 let cache = new RoundCache();
+let history = new RoundHistory();
+let isHistoryVisible = false;
 let snapshot: Snapshot | undefined;
 let linkedRound: number | string | undefined;
 /** Undefined after a change of the route or of the network. */
@@ -57,6 +61,13 @@ async function updateRounds(): Promise<void> {
   if (await cache.searchOlderRounds(snapshot, selectCurrentRounds(snapshot))) await updateRounds();
 }
 
+/** The history costs a request for each round, so it loads only while it is on screen. */
+async function updateHistory(): Promise<void> {
+  if (!snapshot) return;
+  if (isHistoryVisible) await history.loadSamples(snapshot);
+  renderHistory(snapshot, history.listSamples(snapshot));
+}
+
 async function pollOperator(): Promise<void> {
   if (!document.hidden || !snapshot) {
     try {
@@ -64,6 +75,7 @@ async function pollOperator(): Promise<void> {
       // Round numbers restart when a successor network takes over the address.
       if (current.network !== snapshot?.network) {
         cache = new RoundCache();
+        history = new RoundHistory();
         renderedSelection = undefined;
       }
       snapshot = current;
@@ -73,6 +85,7 @@ async function pollOperator(): Promise<void> {
       renderUnreachable(snapshot, error);
     }
     void updateRounds();
+    void updateHistory();
     updateVerdicts(snapshot);
   }
   setTimeout(() => void pollOperator(), POLL_INTERVAL_MILLISECONDS);
@@ -89,6 +102,11 @@ addEventListener("click", ({ target }) => {
 setInterval(() => {
   if (snapshot) renderOpenRound(snapshot);
 }, COUNTDOWN_INTERVAL_MILLISECONDS);
+new IntersectionObserver((entries) => {
+  isHistoryVisible = entries[entries.length - 1].isIntersecting;
+  void updateHistory();
+}).observe(getElement("history"));
+getElement("history-shortcut").addEventListener("click", () => getElement("history").focus());
 attachReceiptForm();
 attachJumpForms(() => snapshot);
 void pollOperator();

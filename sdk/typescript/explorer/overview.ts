@@ -4,6 +4,7 @@ import { getCutoffTime, getOpenRound } from "../src/protocol/index.js";
 import { getOperatorName, getTime, type Snapshot } from "./api.js";
 import { createBadge, createDescriptionList, createElement, createName, createNotice, createPlaceholder, getElement, setContent, type Tone } from "./dom.js";
 import { formatConstant, formatCount, formatCountdown, formatError, formatSentence, formatTime } from "./format.js";
+import { renderPool } from "./pool.js";
 import { createRules, getMinSize } from "./rules.js";
 
 function getOperatorState({ status, isStale }: Snapshot, index: number): { tone: Tone | "unknown"; text: string } {
@@ -49,6 +50,7 @@ function renderOperators(snapshot: Snapshot): void {
     createElement("p", { class: "summary" }, headline, snapshot.isStale ? "" : createMarginBadge(snapshot)),
     createElement("ul", { class: "roster" }, ...items),
   );
+  renderPool(snapshot);
 }
 
 function* createAlerts({ network, status, finalRound }: Snapshot): Generator<HTMLElement> {
@@ -96,7 +98,7 @@ export function renderUnreachable(lastSnapshot: Snapshot | undefined, error: unk
   setContent("source", createBadge("bad", "Unreachable"));
   setContent("alerts", createNotice("bad", `No current status: ${formatError(error)}.`, `The other operators may still be running.${advice} Retrying…`));
   if (lastSnapshot) renderOperators(lastSnapshot);
-  else for (const id of ["open-round", "operators", "rounds", "round-detail"]) setContent(id, createPlaceholder("Unavailable"));
+  else for (const id of ["open-round", "operators", "rounds", "round-detail", "history"]) setContent(id, createPlaceholder("Unavailable"));
 }
 
 export function renderOpenRound(snapshot: Snapshot): void {

@@ -50,6 +50,11 @@ export function wasPresent({ usage, timeline }: PublishedRound): boolean {
   return usage !== undefined && timeline.find(({ name }) => name === "decided" || name === "header_certified")?.name === "decided";
 }
 
-export function formatPublicationDelay({ network }: Snapshot, round: PublishedRound): string {
-  return wasPresent(round) ? formatDuration(Date.parse(round.published_at) - getCutoffTime(network, round.round)) : "Not recorded";
+/** Returns the milliseconds from the cutoff until this operator had the round. */
+export function getPublicationDelay({ network }: Snapshot, round: PublishedRound): number {
+  return Date.parse(round.published_at) - getCutoffTime(network, round.round);
+}
+
+export function formatPublicationDelay(snapshot: Snapshot, round: PublishedRound): string {
+  return wasPresent(round) ? formatDuration(getPublicationDelay(snapshot, round)) : "Not recorded";
 }

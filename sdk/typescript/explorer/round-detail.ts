@@ -1,6 +1,7 @@
 import { getCutoffTime } from "../src/protocol/index.js";
 import { getOperatorName, type PublishedRound, type Round, type Snapshot } from "./api.js";
-import { createTimelineRows } from "./cascade.js";
+import { createTimelineRows, type TimelineRow } from "./cascade.js";
+import { createCauseLists } from "./causes.js";
 import { createDescriptionList, createElement, createName, createNotice, createPlaceholder, setContent, type Tone } from "./dom.js";
 import { formatCount, formatTime } from "./format.js";
 import { createPhaseBadge, describeDelay, formatPublicationDelay, isOverdue, wasPresent } from "./progress.js";
@@ -24,11 +25,16 @@ function createDetail(snapshot: Snapshot, round: Round): HTMLElement[] {
     const delay = isOverdue(snapshot, round.round) ? [createNotice("warning", "Overdue.", describeDelay(snapshot))] : [];
     return [summary, ...delay, ...(round.timeline.length > 0 ? createTimeline(rows) : [])];
   }
-  if (round.input_count === 0) return [summary, createPlaceholder(describeEmptyRound(snapshot, round))];
-  if (wasPresent(round) && shuffleCount > 0) return [summary, ...createTimeline(rows)];
+  return [summary, ...createCauseLists(snapshot, round), ...createCascade(snapshot, round, rows)];
+}
+
+function createCascade(snapshot: Snapshot, round: PublishedRound, rows: TimelineRow[]): HTMLElement[] {
+  if (round.input_count === 0) return [createPlaceholder(describeEmptyRound(snapshot, round))];
+  const hasShuffles = rows.some((row) => row.state === "shuffled");
+  if (wasPresent(round) && hasShuffles) return createTimeline(rows, round.delays?.some(({ cause }) => cause === "paused"));
   const cause = describeMissingTimes(snapshot, round);
-  if (shuffleCount === 0) return [summary, createPlaceholder(`${cause} It does not hold the transcript that names the shufflers. Try another operator's page.`)];
-  return [summary, createShufflerList(snapshot, round), createNotice("warning", "No times here.", `${cause} Another operator's page may have its times.`)];
+  if (!hasShuffles) return [createPlaceholder(`${cause} It does not hold the transcript that names the shufflers. Try another operator's page.`)];
+  return [createShufflerList(snapshot, round), createNotice("warning", "No times here.", `${cause} Another operator's page may have its times.`)];
 }
 
 function describeMissingTimes({ status }: Snapshot, round: PublishedRound): string {

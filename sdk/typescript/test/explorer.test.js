@@ -180,6 +180,7 @@ describe("the explorer of a real cluster", { skip: browserSkipReason }, () => {
     await openPage(`#round=${(await publishSubmissions(2)).published_round}`);
     await waitForText("#round", /Submissions2Shuffles.*Published in/);
     for (const name of ["operator-5", "operator-8"]) await waitForText(".timeline li", `${name}Skipped`);
+    await waitForText("#skips", /operator-5 sent nothing.*operator-8 sent nothing/);
     [2, 3].forEach(cluster.killOperator);
     await waitForText("#operators", /5 of 9 ready\s*No more may fail/);
     cluster.killOperator(4);

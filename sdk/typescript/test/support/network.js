@@ -164,9 +164,9 @@ async function openNetwork(t, { file, issuerKeyText }) {
   };
 }
 
-/** Starts a network whose round 1 stays open for an hour. */
-export async function startNetwork(t, operatorCount = 5, operatorNames = []) {
-  return openNetwork(t, await sendCommand({ action: "startNetwork", operatorCount, operatorNames }));
+/** Starts a network whose round 1 stays open for `roundSeconds`, by default an hour. */
+export async function startNetwork(t, operatorCount = 5, operatorNames = [], roundSeconds = undefined) {
+  return openNetwork(t, await sendCommand({ action: "startNetwork", operatorCount, operatorNames, roundSeconds }));
 }
 
 /** Like startNetwork, with key epochs. */

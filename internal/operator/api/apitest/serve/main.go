@@ -3,12 +3,14 @@
 package main
 
 import (
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"log"
 	"os"
 	"slices"
 	"testing"
+	"time"
 
 	"petrel.example/petrel/internal/crypto/cryptotest"
 	"petrel.example/petrel/internal/operator/api/apitest"
@@ -27,12 +29,14 @@ type request struct {
 	Count         int
 	IsForged      bool
 	HasKeyEpochs  bool
+	RoundSeconds  int
 }
 
 func (r request) editProposal(proposal *protocol.NetworkProposal) {
 	for i, name := range r.OperatorNames {
 		proposal.Operators[i].Name = name
 	}
+	proposal.RoundDuration = cmp.Or(time.Duration(r.RoundSeconds)*time.Second, proposal.RoundDuration)
 	if r.HasKeyEpochs {
 		proposal.KeyEpochDuration = 20 * proposal.RoundDuration
 	}
