@@ -14,3 +14,20 @@ func (m *Mixer) ComputeCheckRow(claimed job.Plaintexts) (isKept bool, err error)
 
 // WaitForTasks returns once the started jobs have ended, including those without a result.
 func (m *Mixer) WaitForTasks() { m.goroutines.Wait() }
+
+// WatchPreparedShares returns a function that counts the prepared shares of round 1 that w holds.
+func (w *Worker) WatchPreparedShares() (countShares func() int) {
+	w.mutex.Lock()
+	r := w.rounds[1]
+	w.mutex.Unlock()
+	return func() (count int) {
+		for _, file := range r.listFiles() {
+			for _, prepared := range file.preparedShares {
+				if prepared.share != nil {
+					count++
+				}
+			}
+		}
+		return count
+	}
+}

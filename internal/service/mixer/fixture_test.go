@@ -45,6 +45,7 @@ type fixture struct {
 
 	layout      *pool.Layout
 	endLayout   func()
+	workers     []*mixer.Worker
 	stores      []*bulk.Store
 	directories []string // Of stores.
 	// interceptCall, if set, precedes each call to a worker, and can fail it.
@@ -106,6 +107,7 @@ func (f *fixture) startLayout(endpoints ...pool.Endpoint) {
 			},
 		}))
 	}
+	f.workers = workers
 	f.endLayout = func() {
 		cancel(pool.ErrLayoutEnded)
 		for _, worker := range workers {

@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
 	"sync"
 
 	"petrel.example/petrel/internal/crypto/decrypt"
@@ -141,6 +143,16 @@ func (w *Worker) openPreparedShare(list *workFile, slice decrypt.Slice) *prepare
 		list.preparedShares[key] = &preparedShare{taken: taken, setTaken: setTaken}
 	}
 	return list.preparedShares[key]
+}
+
+// discardPreparedShares wipes the shares of list that no writeShare has taken.
+func (w *Worker) discardPreparedShares(list *workFile) {
+	w.mutex.Lock()
+	shares := slices.Collect(maps.Values(list.preparedShares))
+	w.mutex.Unlock()
+	for _, prepared := range shares {
+		prepared.take().Discard()
+	}
 }
 
 func (t rangeTask) prepareShare(ctx context.Context, request sliceRequest) (pool.Empty, error) {

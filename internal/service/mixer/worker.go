@@ -178,6 +178,7 @@ func (r *workerRound) releaseResources() {
 			r.removeFile(file)
 		}
 		file.releaseColumns()
+		r.discardPreparedShares(file)
 	}
 	r.secretsMutex.Lock()
 	defer r.secretsMutex.Unlock()

@@ -144,6 +144,7 @@ func (t rangeTask) dropFile(_ context.Context, request dropRequest) (pool.Empty,
 	}
 	file.releaseColumns()
 	file.routedRun.Store(nil)
+	t.discardPreparedShares(file)
 	return pool.Empty{}, nil
 }
 
