@@ -51,7 +51,8 @@ func TestLateRoundResumesAnOverdueListAtItsHolders(t *testing.T) {
 	if r.runFor(2 * r.timing.Step); !slices.Equal(r.listSources(list), []int{2}) {
 		t.Fatalf("sources %v, expected only the origin", r.listSources(list))
 	}
-	for r.getSource(list) == 2 {
+	deadline := r.env.Uptime + r.timing.GetBroadcastTime(8)
+	for r.getSource(list) == 2 && r.env.Uptime < deadline {
 		r.runFor(timing.PlanInterval)
 	}
 	fetch := r.work.FindTask(workspace.TaskKey{Kind: workspace.FetchTask, File: list})

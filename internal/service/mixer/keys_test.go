@@ -1,6 +1,7 @@
 package mixer_test
 
 import (
+	"bytes"
 	"errors"
 	"sync/atomic"
 	"testing"
@@ -15,13 +16,16 @@ import (
 type erasableKeyring struct {
 	mixer.Keyring
 	isErased atomic.Bool
+	lastCopy atomic.Pointer[[]byte] // The fixture does not encode calls to the coordinator, so the worker gets this slice.
 }
 
 func (k *erasableKeyring) EncodeShare(round uint64) ([]byte, error) {
 	if k.isErased.Load() {
 		return nil, errors.New("the share is erased")
 	}
-	return k.Keyring.EncodeShare(round)
+	secrets, err := k.Keyring.EncodeShare(round)
+	k.lastCopy.Store(&secrets)
+	return secrets, err
 }
 
 func TestWorkerKeepsNoKeyShareBetweenTasks(t *testing.T) {
@@ -32,6 +36,9 @@ func TestWorkerKeepsNoKeyShareBetweenTasks(t *testing.T) {
 	list := encryptList()
 	gated := f.putGatedList(list, list)
 	expectResult[job.Done](f, f.newShareJob(gated, roundrecord.Slice{End: rowCount / 2}))
+	if secrets := *erasable.lastCopy.Load(); len(secrets) == 0 || len(bytes.Trim(secrets, "\x00")) > 0 {
+		t.Errorf("the %d bytes of the encoded key share are not wiped", len(secrets))
+	}
 	erasable.isErased.Store(true)
 	refused := f.newShareJob(gated, roundrecord.Slice{Start: rowCount / 2, End: rowCount})
 	if expectResult[job.Failed](f, refused); f.countWrittenBytes(refused.Output) > 0 {

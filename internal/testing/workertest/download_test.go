@@ -88,7 +88,7 @@ func TestWorkersServeTranscriptsAndOutputs(t *testing.T) {
 
 	// The coordinator has the IDs: 80 bytes for each row, and 40 for each of the previous round, which round 1 lacks.
 	// It sends them for the first download only, whichever worker serves the next.
-	for index, maxRowSize := range []float64{100, protocol.SubmissionIDSize / 2} {
+	for index, maxRowSize := range []float64{100, 5} {
 		poolBytesBefore, apiBytesBefore, directory := countLANBytes(c, 1), apiBytes.Load(), t.TempDir()
 		url := "http://" + entries[1][index]
 		_, err = c.Client.Transcripts().ExportURL(c.NewContext(), url+transcriptPath, directory, client.ExportOptions{})
