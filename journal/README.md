@@ -135,6 +135,9 @@ Each file in [bugs/](bugs) records one bug: its finder, symptom, cause, fix, cos
 | [pools](reviews/pools.md) | Can four operators get a share from a pool, learn its permutation, or stall it? |
 | [replaced-tests-0.5](reviews/replaced-tests-0.5.md) | Is every test that changed after release 0.4.0 as strict? |
 | [schedule](reviews/schedule.md) | Does the schedule's page predict its behaviour, and is it as strict as in release 0.4.0? |
+| [schedule-predictions](reviews/schedule-predictions.md) | Does a new reader of the schedule's page predict three failures? |
+| [replaced-tests-after-1d17f89](reviews/replaced-tests-after-1d17f89.md) | Is every test that changed after commit 1d17f89 as strict? |
+| [pool-secrets](reviews/pool-secrets.md) | Do the pool's optimizations leak a share or a permutation? |
 | [payout-outbox](reviews/payout-outbox.md) | Can the outbox pay twice, lose a payment, or both pay and refund? |
 | [stall-review](reviews/stall-review.md) | Can a round stall, exceed its bound or exclude an honest operator? |
 | [on-time-review](reviews/on-time-review.md) | Can a submission with a receipt before the cutoff miss its round? |

@@ -12,3 +12,23 @@ Nine operators, 60,000 rows, 1 Gbit/s. Ring positions count from 1, the leader. 
 | A. Position 4 crashes just after it has signed its stage, before its proof | position 4 | 9, then positions 5 to 9 again: 14 at most, and 8 in the chain | about 4 s | Silence is accused after one stall timeout, or half of the attempt's age. The second attempt is five shufflers long. |
 | B. Position 6's link falls to 20 Mbit/s at the cutoff, after the baseline | position 6 | 5, perhaps the start of 6 to 9, then 7 to 9 again: 8 to 12, and 8 in the chain | about 5 s | A list takes 20 s on that link. No progress for a step starts a diagnosis, which needs about a second and finds it slow before its budget of 4 s ends. |
 | C. Position 3 signs its stage but serves its list to nobody; position 7 sends a wrong proof | positions 3 and 7 | 3, then 6 (4 to 9), then 2 (8 and 9): 11, and 7 in the chain | about 13 s | A withheld list costs 8 s, the round 3 s. The wrong proof is accused at once, and the last attempt takes about 2 s. |
+
+## Results
+
+Each case ran with seeds 1 to 3 in the simulator's reference world, shortly after that commit. The healthy round took 2.6 to 2.7 s.
+A crashed 10 ms after its signature. B changed both directions of the link. In C, position 3 withheld only its list, and position 7 tagged a column.
+
+| Case | Excluded | Signed stages | Started `Shuffle` jobs | Duration | Prediction |
+|---|---|---|---|---|---|
+| A | position 4, at 1.1 to 1.2 s | 9 | 16 to 17 | 3.3 to 3.4 s | Right operator. **Wrong count,** and 0.6 s too long. |
+| B | position 6, at 1.9 s, by a diagnosis from 1.2 s | 8 | 14 to 15 | 3.9 s | Right operator, cause and count. 1.1 s too long. |
+| C | position 3 at 8.1 s, position 7 at 11.6 to 11.8 s | 11 | 19 to 20 | 14.4 to 14.9 s | Right operators and count. 1.4 to 1.9 s too short. |
+
+The healthy round starts 11 or 12 jobs for nine stages, so "started" exceeds every prediction. The predictions did not say which of the two counts they meant.
+
+## What the page did not say
+
+- **Where a round's time goes.** All nine have signed after 1.1 s, so a stage adds 0.1 s and not a step. The reader spread the 3 s over the shuffles, and overestimated every new attempt.
+- **A stage needs its predecessor's whole list.** In A the list was still on its way, so no successor had signed. The reader counted their shuffles twice.
+- **"At once" means after verification.** In C the wrong proof showed 3 s after the last stage, and all proofs were then made again.
+- **No worked example** of a crash or a slow link gave a total to compare with.
