@@ -148,8 +148,9 @@ func (v *inventory) handleShortage(sender int, shortage Shortage) {
 	}
 }
 
-// countLossClaims gives up a key once more operators claim its loss than a quorum can spare.
-// At least one of them is honest, so an administrator has accepted the loss.
+// countLossClaims gives up a key once more operators claim its loss than a quorum can spare, and an honest
+// administrator has accepted the loss. A supermajority can tolerate more malicious operators than it can spare.
+// If all claimants can be malicious, only this operator's own consent counts.
 func (v *inventory) countLossClaims(operator int, keyIDs []protocol.Hash) {
 	v.lossClaims[operator] = lossClaim{keyIDs, v.env.Monotonic + lossClaimLifetime}
 	for _, keyID := range keyIDs {
@@ -157,7 +158,8 @@ func (v *inventory) countLossClaims(operator int, keyIDs []protocol.Hash) {
 			claim := v.lossClaims[claimant]
 			return v.env.Monotonic < claim.expiresAt && slices.Contains(claim.keyIDs, keyID)
 		})
-		if claimants.Len() > v.env.GetMaxFaultCount() {
+		hasHonestClaimant := claimants.Len() >= 2*v.env.Quorum()-v.env.OperatorCount()
+		if claimants.Len() > v.env.GetMaxFaultCount() && (hasHonestClaimant || v.isLossAccepted) {
 			v.lostKeys[keyID] = true
 		}
 	}

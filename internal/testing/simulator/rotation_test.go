@@ -263,3 +263,37 @@ func TestFiveLostDisksResumeUnderANewKey(t *testing.T) {
 		}
 	}
 }
+
+// 7 of 9 tolerates four malicious operators, although three missing shares lose a key.
+func TestLiarsCannotGiveUpAKeyOfASupermajority(t *testing.T) {
+	t.Parallel()
+	w, liars := newRosterScenario(t, Roster{operatorCount, 7}, 1, setKeyEpochs), newSet(6, 7, 8, 9)
+	w.coalition.members = liars
+	w.runFor(time.Second)
+	id := w.submitForReceipt(1)
+	claim := rotation.Shortage{LostShares: []protocol.Hash{w.network.ID}}
+	for _, liar := range w.listNodes(liars) {
+		w.coalition.deliver(liar, allOperators&^newSet(liar.index), 0, claim)
+	}
+	w.waitForPublication(w.getHonest(), id.Label)
+	w.expect(w.checker.publishedIn[id] == id.Label, "the submission is in round %d", w.checker.publishedIn[id])
+}
+
+func TestSupermajorityResumesOnceAQuorumAcceptsTheLossOfItsKey(t *testing.T) {
+	t.Parallel()
+	w, lost := newRosterScenario(t, Roster{operatorCount, 7}, 1, setKeyEpochs), newSet(1, 2, 3)
+	w.waitForNextKey(5)
+	w.network.KeyEpochDuration = protocol.DefaultKeyEpochDuration
+	w.waitForPublication(allOperators, secondKeyLabel)
+	id, consenting := w.submitForReceipt(6), lost|newSet(4, 5, 6, 7)
+	w.checker.rolledBack, w.checker.isKeyLossAllowed = lost, true
+	w.applyToNodes(consenting, (*node).crash)
+	w.applyToNodes(lost, func(n *node) { clear(n.disk.shares) })
+	w.applyToNodes(consenting, func(n *node) { n.host.IsLossAccepted = true })
+	w.applyToNodes(consenting, (*node).start)
+	w.waitForPublication(allOperators, id.Label+1)
+	w.expect(w.checker.publishedIn[id] == 0 && w.checker.headers[id.Label].IsKeyLost, "the submission has not expired")
+	w.waitForPublication(allOperators, w.waitForNextKey(4*rotation.AttemptRoundCount)-1)
+	w.runFor(2 * time.Second)
+	w.expectReceiptPublished(1)
+}
