@@ -36,6 +36,7 @@ func (e *SubmissionError) Unwrap() error { return e.Err }
 // With a nil issuerKey they are unsigned. Any other key must be an issuer at label.
 // Encrypt is offline, except that it asks for amendments before it refuses an issuer key, and in a
 // network with key epochs if no header that it has verified determines the encryption key of label.
+// Of key epochs that were turned on after genesis, it learns through FetchOpenRound or RefreshConfiguration.
 func (c *Client) Encrypt(
 	label uint64, payloads []protocol.Payload, issuerKey crypto.Signer,
 ) ([]*protocol.Submission, error) {

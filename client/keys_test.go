@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"errors"
 	"net/http"
+	"sync/atomic"
 	"testing"
 
 	"petrel.example/petrel/client"
@@ -18,13 +19,6 @@ func startRotatingCluster(t *testing.T) *apitest.Cluster {
 	return apitest.Start(t, 3, func(proposal *protocol.NetworkProposal) {
 		proposal.KeyEpochDuration = protocol.MinEpochRoundCount * proposal.RoundDuration
 	})
-}
-
-func publishThrough(cluster *apitest.Cluster, lastRound uint64) (last *testnet.Transcript) {
-	for last == nil || last.Header.Round < lastRound {
-		last = cluster.PublishRound()
-	}
-	return last
 }
 
 // expectKey fails t unless c encrypts for label under keyID.
@@ -54,7 +48,7 @@ func TestClientFollowsKeysWithRefreshesOfConstantSize(t *testing.T) {
 		var document wire.Amendments
 		cryptotest.Must(0, errors.Join(json.NewDecoder(response.Body).Decode(&document), response.Body.Close()))
 		sizes = append(sizes, len(cryptotest.Must(json.Marshal(document))))
-		publishThrough(cluster, firstLabel)
+		cluster.PublishThrough(firstLabel)
 	}
 	if sizes[3] != sizes[2] {
 		t.Errorf("/v1/amendments has %v bytes after each key, expected no growth", sizes)
@@ -102,9 +96,9 @@ func TestUnadoptedKeyIsRefused(t *testing.T) {
 func TestSubmissionOfAReplacedKeyFindsItsNetwork(t *testing.T) {
 	cluster := startRotatingCluster(t)
 	second, secondLabel := cluster.AdoptKey()
-	publishThrough(cluster, secondLabel)
+	cluster.PublishThrough(secondLabel)
 	_, thirdLabel := cluster.AdoptKey()
-	publishThrough(cluster, thirdLabel+1)
+	cluster.PublishThrough(thirdLabel + 1)
 	c := client.New(cluster.Network.Network, client.Options{})
 	job := client.Job{StatePath: t.TempDir() + "/state", Submissions: second.GenerateSubmissions(secondLabel, 1)}
 	report, _ := c.SubmitOnce(t.Context(), job)
@@ -113,5 +107,29 @@ func TestSubmissionOfAReplacedKeyFindsItsNetwork(t *testing.T) {
 	}
 	if _, err := c.Encrypt(secondLabel, testnet.GeneratePayloads(1), nil); !errors.Is(err, protocol.ErrUnknownKey) {
 		t.Errorf("error %v for a label of a replaced key, expected ErrUnknownKey", err)
+	}
+}
+
+// The network file does not show that the network rotates.
+func TestFetchOpenRoundFindsTheKeyOfAnUpgradedNetwork(t *testing.T) {
+	const firstLabel = 2 + protocol.AmendmentDelay + protocol.KeyDelay
+	cluster := apitest.Start(t, 3, apitest.WithOpenRound(firstLabel))
+	var amendmentRequestCount atomic.Int64
+	countRequest := func(writer http.ResponseWriter, request *http.Request, next http.Handler) {
+		if request.URL.Path == "/v1/amendments" {
+			amendmentRequestCount.Add(1)
+		}
+		next.ServeHTTP(writer, request)
+	}
+	cluster.SetFaults(apitest.Faults{Intercept: countRequest})
+	running := client.New(cluster.Network.Network, client.Options{})
+	expectKey(t, running, cryptotest.Must(running.FetchOpenRound(t.Context())), cluster.ID)
+	if count := amendmentRequestCount.Load(); count != 0 {
+		t.Errorf("%d requests for amendments without key epochs, expected 0", count)
+	}
+	rotated, _ := cluster.UpgradeAndAdoptKey()
+	cluster.PublishThrough(firstLabel - 1)
+	for _, c := range []*client.Client{running, client.New(cluster.Network.Network, client.Options{})} {
+		expectKey(t, c, cryptotest.Must(c.FetchOpenRound(t.Context())), rotated.KeyID)
 	}
 }

@@ -16,24 +16,29 @@ import (
 // *Failure of ClassEvidence if it does not. directory holds each file that the
 // evidence names, under its content hash in hexadecimal; it may be nil if there are none.
 //
-// For a network that may have turned on key rotation after its genesis, use ConfiguredEvidence.
+// An honest record is invalid under another key, and a network file does not show a later rotation. So
+// an accusation of a batch, a shuffle proof or a share after round protocol.KeyDelay needs its key_header
+// or ConfiguredEvidence. Otherwise there is no verdict, and the error wraps protocol.ErrUnknownKey.
 func Evidence(ctx context.Context, network *protocol.Network, evidence protocol.Evidence, directory fs.FS) error {
-	return ConfiguredEvidence(ctx, protocol.NewConfiguration(network), evidence, directory)
+	return ConfiguredEvidence(ctx, protocol.NewConfiguration(network), 0, evidence, directory)
 }
 
-// ConfiguredEvidence is Evidence for a network with its amendments, which say
-// from which round evidence must prove the key that it is checked under.
+// ConfiguredEvidence is Evidence with a configuration that includes all amendments up to configuredRound.
+// If those have no key epochs, they prove the first key up to round configuredRound+protocol.KeyDelay.
 func ConfiguredEvidence(
-	ctx context.Context, configuration *protocol.Configuration, evidence protocol.Evidence, directory fs.FS,
+	ctx context.Context, configuration *protocol.Configuration, configuredRound uint64,
+	evidence protocol.Evidence, directory fs.FS,
 ) error {
-	err := checkEvidence(ctx, configuration, evidence, directory)
+	err := checkEvidence(ctx, configuration, configuredRound, evidence, directory)
 	if errors.Is(err, protocol.ErrInvalidEvidence) || errors.Is(err, protocol.ErrUnsupportedVersion) || errors.Is(err, errFileContent) {
 		return Location{Round: evidence.Round}.newFailure(ClassEvidence, "%w", err)
 	}
 	return err
 }
 
-func checkEvidence(ctx context.Context, c *protocol.Configuration, encoded protocol.Evidence, directory fs.FS) error {
+func checkEvidence(
+	ctx context.Context, c *protocol.Configuration, configuredRound uint64, encoded protocol.Evidence, directory fs.FS,
+) error {
 	network := c.Network()
 	evidence, err := roundrecord.DecodeEvidence(encoded)
 	if err != nil {
@@ -44,7 +49,7 @@ func checkEvidence(ctx context.Context, c *protocol.Configuration, encoded proto
 	}
 	var keyID protocol.Hash
 	if evidence.DependsOnKey() {
-		if keyID, err = evidence.FindKeyID(c); err != nil {
+		if keyID, err = evidence.FindKeyID(c, configuredRound); err != nil {
 			return err
 		}
 	}

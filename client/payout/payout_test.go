@@ -38,6 +38,7 @@ func TestPayoutLoop(t *testing.T) {
 		"HandoverOfAnotherChain":  testHandoverOfAnotherChain,
 		"ClosedSuccessor":         testClosedSuccessor,
 		"AddedIssuer":             testAddedIssuer,
+		"KeyBoundaryAndLostKey":   testKeyBoundaryAndLostKey,
 		"UnchargedInput":          testUnchargedInput,
 	})
 }

@@ -2,6 +2,7 @@ package transcript
 
 import (
 	"context"
+	"errors"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -16,7 +17,7 @@ import (
 )
 
 // ExportEvidence returns the evidence at url, an operator's /v1/evidence, and
-// saves the files that it needs in directory. Pass each item to verify.Evidence.
+// saves the files that it needs in directory. Pass each item to VerifySavedEvidence.
 func (f *Fetcher) ExportEvidence(ctx context.Context, url, directory string) ([]protocol.Evidence, error) {
 	if err := os.MkdirAll(filepath.Join(directory, download.PartialDirectory), 0o755); err != nil {
 		return nil, err
@@ -41,7 +42,21 @@ func (f *Fetcher) ReadEvidence(
 	return useEvidence(items, files)
 }
 
-// VerifySavedEvidence runs verify.ConfiguredEvidence on private copies of the files in directory,
+// VerifyEvidence runs verify.ConfiguredEvidence with the client's amendments. It first asks the operators
+// for later ones, if it needs them to know the key. Without an answer, the error wraps protocol.ErrUnknownKey.
+func (f *Fetcher) VerifyEvidence(ctx context.Context, item protocol.Evidence, files fs.FS) error {
+	verifyItem := func() error {
+		configuration, configuredRound := f.view.GetConfiguredState()
+		return verify.ConfiguredEvidence(ctx, configuration, configuredRound, item, files)
+	}
+	if err := verifyItem(); !errors.Is(err, protocol.ErrUnknownKey) || errors.Is(err, protocol.ErrInvalidEvidence) {
+		return err
+	}
+	f.tracker.RefreshKeys()
+	return verifyItem()
+}
+
+// VerifySavedEvidence runs VerifyEvidence on private copies of the files in directory,
 // so that a writer cannot change them between their hash and their use.
 func (f *Fetcher) VerifySavedEvidence(ctx context.Context, item protocol.Evidence, directory string) error {
 	files := download.LocationCopy{Context: ctx, HTTPClient: f.httpClient, Location: directory, Files: new(download.Set), GetMaxSize: func(string) (int64, error) {
@@ -49,7 +64,7 @@ func (f *Fetcher) VerifySavedEvidence(ctx context.Context, item protocol.Evidenc
 		return evidence.GetMaxFileSize(), err
 	}}
 	defer files.Files.Close()
-	return verify.ConfiguredEvidence(ctx, f.view.Configuration(), item, files)
+	return f.VerifyEvidence(ctx, item, files)
 }
 
 func (f *Fetcher) downloadEvidence(ctx context.Context, url string, files *download.Set) ([]protocol.Evidence, error) {

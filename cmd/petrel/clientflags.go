@@ -73,15 +73,19 @@ func newAmendedClient(network *protocol.Network, amendmentsPath string) (*client
 	if amendmentsPath == "" {
 		return client.New(network, client.Options{}), nil
 	}
-	document, err := readAmendments(amendmentsPath)
+	return adoptSavedAmendments(newOfflineClient(network), amendmentsPath)
+}
+
+// adoptSavedAmendments returns source with the verified amendments of the saved /v1/amendments at path.
+func adoptSavedAmendments(source *client.Client, path string) (*client.Client, error) {
+	document, err := readAmendments(path)
 	if err != nil {
 		return nil, err
 	}
-	offline := newOfflineClient(network)
-	if err := offline.AdoptAmendments(&document); err != nil {
-		return nil, newUsageError("%s: %w", amendmentsPath, err)
+	if err := source.AdoptAmendments(&document); err != nil {
+		return nil, newUsageError("%s: %w", path, err)
 	}
-	return offline, nil
+	return source, nil
 }
 
 // readAmendments parses a saved copy of /v1/amendments, without verifying it.

@@ -16,10 +16,10 @@ import (
 
 // verifyFlags says what the verify command checks.
 type verifyFlags struct {
-	round, first, last                     *uint64
-	transcript, mirror, receipts, evidence string
-	shouldFollow                           bool
-	isJSON                                 *bool
+	round, first, last                                 *uint64
+	transcript, mirror, receipts, evidence, amendments string
+	shouldFollow                                       bool
+	isJSON                                             *bool
 }
 
 func newVerifyCommand() *cobra.Command {
@@ -51,6 +51,8 @@ copied to $TMPDIR, and removed afterwards.`,
 	flags.StringVar(&selection.mirror, "mirror", "", "read the rounds from the mirror at this `URL` or directory, not from the operators")
 	flags.StringVar(&selection.receipts, "receipts", "", "also check that each receipt in `FILE` was honoured")
 	flags.StringVar(&selection.evidence, "evidence", "", "check the fork report or the evidence of misbehaviour in `FILE`, or at the URL of an operator's /v1/evidence")
+	flags.StringVar(&selection.amendments, "amendments", "",
+		"with --evidence, take the encryption key from `FILE`, a saved /v1/amendments")
 	flags.BoolVar(&selection.shouldFollow, "follow", false, "continue with each round as it is published, by default from the latest")
 	command.MarkFlagsOneRequired("round", "transcript", "from", "follow", "evidence")
 	for _, names := range [][]string{
@@ -60,6 +62,8 @@ copied to $TMPDIR, and removed afterwards.`,
 		{"follow", "mirror"},
 		{"operator", "mirror", "transcript", "evidence"},
 		{"receipts", "evidence"},
+		{"amendments", "round", "from", "transcript"},
+		{"amendments", "follow"},
 	} {
 		command.MarkFlagsMutuallyExclusive(names...)
 	}
@@ -154,9 +158,14 @@ func (f verifyFlags) runAuditor(ctx context.Context, auditor *audit.Auditor) err
 	return auditor.VerifyRange(ctx, first, last)
 }
 
-func (f verifyFlags) verifyEvidence(command *cobra.Command, source *client.Client) error {
+func (f verifyFlags) verifyEvidence(command *cobra.Command, source *client.Client) (err error) {
+	if f.amendments != "" {
+		if source, err = adoptSavedAmendments(source, f.amendments); err != nil {
+			return err
+		}
+	}
 	itemCount := 0
-	err := audit.VerifyEvidence(command.Context(), source, f.evidence, func(evidence protocol.Evidence) error {
+	err = audit.VerifyEvidence(command.Context(), source, f.evidence, func(evidence protocol.Evidence) error {
 		itemCount++
 		accusation := ""
 		if evidence.Operator != 0 {
@@ -164,9 +173,12 @@ func (f verifyFlags) verifyEvidence(command *cobra.Command, source *client.Clien
 		}
 		document := map[string]any{"kind": evidence.Kind, "round": evidence.Round, "operator": evidence.Operator}
 		return f.printResult(command, document, "Valid evidence: %s%s in round %d.", evidence.Kind, accusation, evidence.Round)
-	}, func(format string, arguments ...any) { command.PrintErrf("Warning: "+format+".\n", arguments...) })
+	})
 	if errors.Is(err, audit.ErrEvidenceFile) {
 		return markUsageError(err)
+	} else if _, isRefuted := errors.AsType[*verify.Failure](err); !isRefuted && errors.Is(err, protocol.ErrUnknownKey) {
+		return fmt.Errorf("%w: %w; pass a saved /v1/amendments or a mirror's amendments.json as --amendments",
+			client.ErrUnreachable, err)
 	} else if err == nil && itemCount == 0 {
 		command.PrintErrln("The list holds no evidence.")
 	}

@@ -34,6 +34,7 @@ func TestWallet(t *testing.T) {
 		"RecoveryOfTwoAmounts":                              testRecoveryOfTwoAmounts,
 		"InterruptedKeygen":                                 testInterruptedKeygenIsCompleted,
 		"PositionalArgument":                                testPositionalArgumentIsRefused,
+		"LastCutoffOfAKey":                                  testLastCutoffOfAKeyIsRefundedAndPaidOnce,
 		"RestoredLedger":                                    testRestoredLedgerStopsTheWorker,
 		"tokens balance under faults":                       func(t *testing.T, executable string) { testBalanceUnderFaults(t, executable, true) },
 		"single coins balance under faults":                 func(t *testing.T, executable string) { testBalanceUnderFaults(t, executable, false) },

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"petrel.example/petrel/internal/apiclient"
@@ -21,6 +22,8 @@ type Clock struct {
 	network *protocol.Network
 	view    *netview.View
 	roster  *failover.Roster
+	// isKeyEpochReported is set if a status of the last estimate has described a key. That is an unsigned hint.
+	isKeyEpochReported atomic.Bool
 }
 
 // The bounds of the difference within which two operators' clocks agree. Between
@@ -33,6 +36,7 @@ const (
 // fetchAgreedRound is FetchOpenRound at the addresses that the client knows.
 func (c *Clock) fetchAgreedRound(ctx context.Context) (uint64, error) {
 	quorum, tolerance := c.network.Quorum(), min(max(c.network.RoundDuration/4, minClockTolerance), maxClockTolerance)
+	var hasKeyStatus atomic.Bool
 	fetchOffset := func(ctx context.Context, endpoint *apiclient.Endpoint) (time.Duration, error) {
 		// An answer that trickles has a stale time.
 		ctx, cancel := context.WithTimeoutCause(ctx, fetch.StallTimeout, fetch.ErrStalled)
@@ -40,6 +44,9 @@ func (c *Clock) fetchAgreedRound(ctx context.Context) (uint64, error) {
 		status, err := endpoint.GetStatus(ctx)
 		if err != nil {
 			return 0, err
+		}
+		if status.Key != nil {
+			hasKeyStatus.Store(true)
 		}
 		// This lags by the response's delay. Intake tolerates a late label far longer than an early one.
 		return time.Until(status.Time), nil
@@ -58,6 +65,7 @@ func (c *Clock) fetchAgreedRound(ctx context.Context) (uint64, error) {
 		return false
 	})
 	if err == nil {
+		c.isKeyEpochReported.Store(hasKeyStatus.Load())
 		return c.view.GetOpenRound(), nil
 	} else if len(offsets) == 0 || ctx.Err() != nil {
 		return 0, err

@@ -13,14 +13,19 @@ import (
 // minKeyRefreshInterval bounds the rate of the requests for amendments while a label's key is unknown.
 const minKeyRefreshInterval = time.Second
 
+// RefreshKeys asks the operators for their latest header and its keys. After a failure, the known ones stay.
+func (t *Tracker) RefreshKeys() { t.RefreshIfOlder(minKeyRefreshInterval) }
+
 // GetEncryptor returns the encryptor of the key of label. It first asks the operators, if no
 // verified header determines that key. If none answers, it uses the latest key that it knows.
 func (t *Tracker) GetEncryptor(label uint64) (*protocol.Encryptor, error) {
 	encryptor, err := t.View.GetEncryptor(label)
-	if t.View.IsKeyDetermined(label) && !errors.Is(err, protocol.ErrUnknownKey) {
+	// The network file does not show a marker that was adopted later.
+	isMarkerMissing := t.Clock.isKeyEpochReported.Load() && !t.View.Configuration().LatestSettings().HasKeyEpochs
+	if t.View.IsKeyDetermined(label) && !isMarkerMissing && !errors.Is(err, protocol.ErrUnknownKey) {
 		return encryptor, err
 	}
-	t.RefreshIfOlder(minKeyRefreshInterval)
+	t.RefreshKeys()
 	return t.View.GetEncryptor(label)
 }
 
@@ -31,7 +36,7 @@ func (t *Tracker) VerifyProofs(ctx context.Context, submissions []*protocol.Subm
 	if errors.Join(verdicts...) == nil {
 		return verdicts
 	}
-	t.RefreshIfOlder(minKeyRefreshInterval)
+	t.RefreshKeys()
 	configuration := t.View.Configuration()
 	indexesByLabel := map[uint64][]int{}
 	for index, submission := range submissions {

@@ -50,7 +50,7 @@ func New(network *protocol.Network, options Options) *Tracker {
 	return &Tracker{
 		View:       view,
 		Roster:     roster,
-		Clock:      &Clock{network, view, roster},
+		Clock:      &Clock{network: network, view: view, roster: roster},
 		Mirror:     &Mirror{Root: options.Mirror, network: network, HTTPClient: mirrorClient},
 		HTTPClient: options.HTTPClient,
 		network:    network,

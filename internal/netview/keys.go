@@ -31,6 +31,13 @@ func (v *View) adoptKeys(
 	return keys
 }
 
+// GetConfiguredState returns the configuration, and the round up to which a verified header shows it to be complete.
+func (v *View) GetConfiguredState() (configuration *protocol.Configuration, configuredRound uint64) {
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	return v.Configuration(), v.keyRound
+}
+
 // maxKeptKeyCount covers the next key, the current one, and the one before.
 const maxKeptKeyCount = 3
 

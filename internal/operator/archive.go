@@ -41,7 +41,10 @@ func (o *Operator) startReplication(
 	config replication.Config,
 ) *replication.Service {
 	config.Network, config.Client, config.Logger = o.network, peers, o.logger
-	config.GetConfiguration = func() *protocol.Configuration { return getStatus().Configuration }
+	config.GetConfiguration = func() (*protocol.Configuration, uint64) {
+		status := getStatus()
+		return status.Configuration, status.DecidedRound
+	}
 	config.IsBusy = func() bool { return len(getStatus().Rounds) > 0 && getStatus().HasQuorum }
 	config.GetFreeBytes, config.GetFreeEvidenceBytes = disks.GetBackfillBytes, disks.GetEvidenceBytes
 	config.GetQueueDelay = peers.GetScheduler().GetIncomingDelay

@@ -67,7 +67,9 @@ func (n *node) checkEvidence(ctx context.Context, evidence roundrecord.Evidence,
 	if err := n.attachKeyProof(&evidence); err != nil {
 		return false, err
 	}
-	err := verify.ConfiguredEvidence(ctx, n.loop.GetStatus().Configuration, evidence.Encode(), os.DirFS(directory))
+	status := n.loop.GetStatus()
+	err := verify.ConfiguredEvidence(ctx, status.Configuration, status.DecidedRound, evidence.Encode(),
+		os.DirFS(directory))
 	if err == nil {
 		return true, n.archive.SaveEvidence(evidence, directory)
 	} else if _, isRefuted := errors.AsType[*verify.Failure](err); isRefuted {

@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"slices"
 
 	"petrel.example/petrel/internal/platform/canonical"
 	"petrel.example/petrel/protocol"
@@ -46,11 +47,24 @@ func (e Evidence) NeedsKeyHeader(c *protocol.Configuration) bool {
 	return e.DependsOnKey() && e.Round > protocol.KeyDelay && c.Settings(e.Round).HasKeyEpochs
 }
 
-// FindKeyID returns the ID of the key of e.Round, for evidence that DependsOnKey.
-func (e Evidence) FindKeyID(c *protocol.Configuration) (protocol.Hash, error) {
-	if e.KeyHeader == nil && e.NeedsKeyHeader(c) {
+// usesKey reports whether the check of e computes with the key of its round. A list or projection is valid under any.
+func (e Evidence) usesKey() bool {
+	return slices.Contains([]protocol.EvidenceKind{protocol.EvidenceInvalidBatch, protocol.EvidenceBadShuffleProof,
+		protocol.EvidenceBadSliceShare, protocol.EvidenceBadCheckShare}, e.Kind)
+}
+
+// FindKeyID returns the ID of the key of e.Round, for evidence that DependsOnKey. c includes all amendments up to
+// configuredRound. The error wraps protocol.ErrUnknownKey if a later round can have replaced the first key.
+func (e Evidence) FindKeyID(c *protocol.Configuration, configuredRound uint64) (protocol.Hash, error) {
+	switch {
+	case e.KeyHeader != nil:
+	case e.NeedsKeyHeader(c):
 		return protocol.Hash{}, fmt.Errorf("%w: key_header is missing", protocol.ErrInvalidEvidence)
-	} else if e.KeyHeader == nil {
+	case e.usesKey() && e.Round > configuredRound+protocol.KeyDelay:
+		return protocol.Hash{}, fmt.Errorf("%w: the evidence has no key_header, and the amendments are known up to "+
+			"round %d, expected %d or later: the network may have rotated its key by round %d",
+			protocol.ErrUnknownKey, configuredRound, e.Round-protocol.KeyDelay, e.Round)
+	default:
 		return c.Network().ID, nil
 	}
 	if err := e.KeyHeader.Verify(c.Network()); err != nil {

@@ -131,7 +131,9 @@ func (s *Service) adoptEvidence(peer int, key archive.EvidenceKey) error {
 	}
 	s.backfill.verifyMutex.Lock()
 	defer s.backfill.verifyMutex.Unlock()
-	err = verify.ConfiguredEvidence(s.newVerificationContext(), s.config.GetConfiguration(), evidence.Encode(), os.DirFS(directory))
+	configuration, configuredRound := s.config.GetConfiguration()
+	err = verify.ConfiguredEvidence(s.newVerificationContext(), configuration, configuredRound, evidence.Encode(),
+		os.DirFS(directory))
 	if err != nil {
 		return err
 	}

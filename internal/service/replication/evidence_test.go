@@ -101,3 +101,18 @@ func saveFork(holder *archivetest.Fixture) {
 	}
 	holder.SaveBatchEvidence(roundrecord.NewTwoDecisionsEvidence(decisions[0], decisions[1]), nil)
 }
+
+// An operator that is catching up may not have seen marker 3 yet.
+func TestHonestBatchOfAnUnknownKeyIsNotCopiedAsEvidence(t *testing.T) {
+	archivetest.RunInBubble(t, func(t *testing.T) {
+		rotated, _ := archivetest.GetRounds()[0].Network.RotateKey(5)
+		batch := rotated.NewBatch(3, rotated.GenerateSubmissions(5+protocol.KeyDelay, 1))
+		peer := archivetest.NewFixture(t)
+		peer.SaveBatchEvidence(roundrecord.NewInvalidBatchEvidence(batch.SignedBatchHeader), batch.Submissions[0][:])
+		f := archivetest.NewFixture(t, peer)
+		time.Sleep(time.Minute)
+		if items := f.GetEvidence(); len(items) != 0 {
+			t.Errorf("%d items accuse the honest source, expected 0", len(items))
+		}
+	})
+}

@@ -26,8 +26,8 @@ type Config struct {
 	Archive *archive.Archive
 	Network *protocol.Network
 	Client  bulk.Client
-	// GetConfiguration returns the amendments, which the check of evidence needs. The default has none.
-	GetConfiguration func() *protocol.Configuration
+	// GetConfiguration returns all amendments up to configuredRound, for the check of evidence. The default has none.
+	GetConfiguration func() (_ *protocol.Configuration, configuredRound uint64)
 	// ListPeers returns the peers to download from, in order of preference.
 	ListPeers func() []int
 	// IsBusy reports whether a round is in progress. Backfill waits while it is.
@@ -85,7 +85,9 @@ type Service struct {
 // Start becomes the repairer of config.Archive, and starts the background work of both.
 func Start(config Config) *Service {
 	if config.GetConfiguration == nil {
-		config.GetConfiguration = func() *protocol.Configuration { return protocol.NewConfiguration(config.Network) }
+		config.GetConfiguration = func() (*protocol.Configuration, uint64) {
+			return protocol.NewConfiguration(config.Network), 0
+		}
 	}
 	ctx, cancel := context.WithCancel(context.Background())
 	s := &Service{

@@ -67,7 +67,7 @@ func (c *cluster) verifyEvidence(kinds ...protocol.EvidenceKind) (accused []int)
 			}
 			accused = append(accused, evidence.Operator)
 			return nil
-		}, c.Logf))
+		}))
 	}
 	slices.Sort(accused)
 	return slices.Compact(accused)

@@ -7,21 +7,14 @@ import (
 	"fmt"
 	"io/fs"
 	"path/filepath"
-	"sync"
-	"time"
 
 	"petrel.example/petrel/client"
 	"petrel.example/petrel/client/wire"
 	"petrel.example/petrel/internal/platform/textfile"
-	"petrel.example/petrel/internal/roundrecord"
 	"petrel.example/petrel/protocol"
-	"petrel.example/petrel/verify"
 )
 
-const (
-	maxEvidenceFileSize    = 16 << 20
-	evidenceRefreshTimeout = 10 * time.Second
-)
+const maxEvidenceFileSize = 16 << 20
 
 // ErrEvidenceFile marks an evidence file that cannot be read or parsed.
 var ErrEvidenceFile = errors.New("bad evidence file")
@@ -32,24 +25,10 @@ var ErrEvidenceFile = errors.New("bad evidence file")
 // the evidence names by hash. The file can also be the output of a command that found a fork.
 func VerifyEvidence(
 	ctx context.Context, source *client.Client, location string, handleEvidence func(protocol.Evidence) error,
-	printWarning func(format string, arguments ...any),
 ) error {
-	refresh := sync.OnceValue(func() error {
-		ctx, cancel := context.WithTimeout(ctx, evidenceRefreshTimeout)
-		defer cancel()
-		return source.RefreshConfiguration(ctx)
-	})
-	// Under the first key an honest record of a later key is invalid, and only the amendments show whether one exists.
-	refreshFor := func(evidence protocol.Evidence) {
-		if assumesFirstKey(source.Configuration(), evidence) && refresh() != nil {
-			printWarning("no operator has answered, so the verdict on round %d holds only if the network "+
-				"had not rotated its key by then", evidence.Round)
-		}
-	}
 	verifyItems := func(items []protocol.Evidence, files fs.FS) error {
 		return verifyEach(items, handleEvidence, func(evidence protocol.Evidence) (protocol.Evidence, error) {
-			refreshFor(evidence)
-			return evidence, verify.ConfiguredEvidence(ctx, source.Configuration(), evidence, files)
+			return evidence, source.Transcripts().VerifyEvidence(ctx, evidence, files)
 		})
 	}
 	if wire.IsURL(location) {
@@ -70,16 +49,8 @@ func VerifyEvidence(
 		return fmt.Errorf("%w: %s holds neither a fork report nor an operator's evidence: %w", ErrEvidenceFile, location, err)
 	}
 	return verifyEach(items, handleEvidence, func(evidence protocol.Evidence) (protocol.Evidence, error) {
-		refreshFor(evidence)
 		return evidence, source.Transcripts().VerifySavedEvidence(ctx, evidence, filepath.Dir(location))
 	})
-}
-
-// assumesFirstKey reports whether evidence is judged under the first key only because configuration has no key epochs.
-func assumesFirstKey(configuration *protocol.Configuration, evidence protocol.Evidence) bool {
-	decoded, err := roundrecord.DecodeEvidence(evidence)
-	return err == nil && decoded.DependsOnKey() && decoded.KeyHeader == nil && evidence.Round > protocol.KeyDelay &&
-		!configuration.LatestSettings().HasKeyEpochs
 }
 
 // verifyEach passes the valid items to handleEvidence, and returns the failures of the others.

@@ -3,7 +3,7 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import { Issuer } from "../dist/index.js";
 import { FileStore, NativeIssuer, ThreadedIssuer } from "../dist/node/index.js";
-import { createRoundVerifier } from "../dist/verify/index.js";
+import { createRoundVerifier, verifyEvidence } from "../dist/verify/index.js";
 import { petrelPath } from "./support/cluster.js";
 import {
   advanceClock, createTemporaryDirectory, decodePayload, dropConnection, editResponse, encodePayload, limitToPaths,
@@ -112,4 +112,15 @@ test("without key epochs, a parsed network and header have no member that releas
   await net.publishRound();
   const names = [net.network, await net.createClient().getRound(1)].flatMap(Object.keys);
   assert.deepEqual(names.filter((name) => name.includes("key")), []);
+});
+
+test("a refreshed configuration proves the first key of evidence for 16 more rounds", async (t) => {
+  const net = await startNetwork(t, 3);
+  await net.publishRound();
+  const client = net.createClient();
+  await client.refreshConfiguration();
+  const verifyAt = (round) =>
+    verifyEvidence(net.network, { version: 1, kind: "invalid_batch", round, operator: 1 }, "", client.configuration);
+  await assert.rejects(verifyAt(17), /the number of batches/);
+  await assert.rejects(verifyAt(18), /the key of label 18 is unknown.* up to round 1, expected 2/);
 });

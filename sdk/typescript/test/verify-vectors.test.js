@@ -47,7 +47,7 @@ for (const [file, threadedClasses] of [
   }
 }
 
-for (const file of ["evidence", "key-epochs/evidence", "format-1/evidence"]) {
+for (const file of ["evidence", "key-epochs/evidence", "key-epochs/activation-evidence", "format-1/evidence"]) {
   const vectors = readVectors(file);
   const network = parseNetwork(vectors.network);
   for (const { name, input, expected } of vectors.cases) {

@@ -48,7 +48,7 @@ func (b *backend) Submit(_ context.Context, encoded [][]byte) []wire.SubmitResul
 			results[i].Problem = wire.NewProblem(wire.CodeUnauthorized, "%v", err)
 		case err != nil:
 			results[i].Problem = wire.NewProblem(wire.CodeInvalidSubmission, "%v", err)
-		case label < b.GetLatestRound():
+		case b.isLabelClosed(label):
 			results[i].Problem = wire.NewProblem(wire.CodeExpired, "label %d is closed", label)
 		default:
 			indexesByLabel[label] = append(indexesByLabel[label], i)
@@ -75,7 +75,7 @@ func (b *backend) IsPending(id protocol.SubmissionID) bool {
 func (b *backend) GetStatus() wire.Status {
 	faults := b.server.faults.Load()
 	status := wire.Status{Operator: b.operator, Version: "test", State: cmp.Or(faults.State, wire.StateReady), LatestRound: b.GetLatestRound()}
-	status.FailureMargin = len(b.Operators) - b.Quorum()
+	status.FailureMargin, status.Key = len(b.Operators)-b.Quorum(), b.describeKey()
 	for _, operator := range b.Operators {
 		if operator.Index != b.operator {
 			status.Peers = append(status.Peers, wire.PeerStatus{Operator: operator.Index, IsHeard: true, IsReady: true})

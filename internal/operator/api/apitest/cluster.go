@@ -40,6 +40,7 @@ type Cluster struct {
 	batches       []testnet.Batch // Those that no round has published yet.
 	rounds        []publishedRound
 	rotations     []*testnet.Network // The results of AdoptKey.
+	keyLossRound  uint64             // Set by LoseKey.
 	roundAdded    chan struct{}      // Closed and replaced at each publication.
 	evidence      []roundrecord.Evidence
 	evidenceFiles map[protocol.Hash][]byte
@@ -156,7 +157,7 @@ func (c *Cluster) PublishRound(amendments ...protocol.Amendment) *testnet.Transc
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	number := uint64(len(c.rounds) + 1)
-	plan := testnet.RoundPlan{Shufflers: testnet.ListOperators(c.Quorum())}
+	plan := testnet.RoundPlan{Shufflers: testnet.ListOperators(c.Quorum()), IsKeyLost: number == c.keyLossRound}
 	if number > 1 {
 		plan.Previous = c.rounds[number-2].transcript
 	}

@@ -1,6 +1,7 @@
 package apitest
 
 import (
+	"petrel.example/petrel/client/wire"
 	"petrel.example/petrel/internal/testing/testnet"
 	"petrel.example/petrel/protocol"
 )
@@ -14,6 +15,47 @@ func (c *Cluster) AdoptKey() (rotated *testnet.Network, firstLabel uint64) {
 	c.mutex.Unlock()
 	c.PublishRound(amendment)
 	return rotated, round + protocol.KeyDelay
+}
+
+// LoseKey makes the next round, and the later ones of its key, rounds with key_lost.
+func (c *Cluster) LoseKey() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.keyLossRound = uint64(len(c.rounds) + 1)
+}
+
+// PublishThrough publishes at least one round, and then all up to lastRound.
+func (c *Cluster) PublishThrough(lastRound uint64) {
+	for round := uint64(0); round < lastRound; {
+		round = c.PublishRound().Header.Round
+	}
+}
+
+// UpgradeAndAdoptKey is AdoptKey in a new network that first adopts protocol.KeyEpochMarker.
+func (c *Cluster) UpgradeAndAdoptKey() (rotated *testnet.Network, firstLabel uint64) {
+	c.PublishRound(protocol.KeyEpochMarker.Amendment())
+	c.PublishThrough(1 + protocol.AmendmentDelay)
+	return c.AdoptKey()
+}
+
+// isLabelClosed reports whether label gets no more receipts. The last label of a key has only its own round.
+func (c *Cluster) isLabelClosed(label uint64) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	latestRound := uint64(len(c.rounds))
+	return label < latestRound || label == latestRound && c.getConfiguration().Keys().IsLastLabel(label)
+}
+
+// describeKey returns nil for a network without key epochs.
+func (c *Cluster) describeKey() *wire.KeyStatus {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	configuration := c.getConfiguration()
+	if !configuration.LatestSettings().HasKeyEpochs {
+		return nil
+	}
+	epoch := configuration.Keys().Find(uint64(len(c.rounds) + 1))
+	return &wire.KeyStatus{ID: epoch.ID, FirstLabel: epoch.FirstLabel}
 }
 
 // getConfiguration returns that of the last published round. It requires c.mutex.

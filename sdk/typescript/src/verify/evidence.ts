@@ -59,8 +59,8 @@ const kinds = new Map<string, [version: number, verifyKind: VerifyKind]>([
 
 /**
  * Verifies evidence, given as the result of JSON.parse, whose files are in `directory`. Runs in the calling thread.
- * Rejects with a VerificationError unless it proves misbehaviour. If the network may have adopted key epochs after
- * genesis, pass the `configuration` of a refreshed Client: otherwise an honest record of a later key counts as invalid.
+ * Rejects with a VerificationError unless it proves misbehaviour. An accusation of a batch, a shuffle proof or a share
+ * after round 16 is refused without its `key_header` or the `configuration` of a refreshed Client, which prove its key.
  */
 export async function verifyEvidence(
   network: Network, value: unknown, directory: string, configuration = new Configuration(network),

@@ -49,13 +49,23 @@ export function verifyRoundKeys(
   return applyKey(network, keyId, records.key);
 }
 
-/** Returns the ID of the key of label `round`, as `key_header` proves it. */
+/** The kinds whose check computes with the key. A list or projection is valid under any. */
+const KEYED_KINDS = ["invalid_batch", "bad_shuffle_proof", "bad_slice_share", "bad_check_share"];
+
+/** Returns the ID of the key of label `round`, as `key_header` or the header of `configuration` proves it. */
 export function proveKeyId(
-  network: Network, configuration: Configuration, { round, key_header }: { round: number; key_header?: Header },
+  network: Network, configuration: Configuration,
+  { kind, round, key_header }: { kind: string; round: number; key_header?: Header },
 ): string {
   if (key_header === undefined) {
     const hasFirstKey = round <= KEY_DELAY || !configuration.getSettings(round).has_key_epochs;
     check(hasFirstKey, `key_header is missing, and label ${round} has key epochs`);
+    const configuredRound = configuration.proof?.header.round ?? 0;
+    check(
+      round <= configuredRound + KEY_DELAY || !KEYED_KINDS.includes(kind),
+      `the key of label ${round} is unknown: key_header is missing, and the amendments are known up to round ` +
+        `${configuredRound}, expected ${round - KEY_DELAY} or later. Pass the configuration of a refreshed client`,
+    );
     return network.network_id;
   }
   const header = verifyHeader(network, key_header);
