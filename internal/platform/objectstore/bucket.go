@@ -133,5 +133,6 @@ func (b *bucket) List(ctx context.Context, directory string) iter.Seq2[Entry, er
 }
 
 func (b *bucket) Delete(ctx context.Context, key string) error {
-	return b.wrapError("delete", key, b.client.RemoveObject(ctx, b.name, b.getObjectName(key), minio.RemoveObjectOptions{}))
+	err := b.client.RemoveObject(ctx, b.name, b.getObjectName(key), minio.RemoveObjectOptions{})
+	return b.wrapError("delete", key, err)
 }

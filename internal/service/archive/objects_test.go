@@ -29,7 +29,9 @@ func TestObjectsAreCheckedOnTheWayToAndFromAnS3Server(t *testing.T) {
 	bucket := cryptotest.Must(OpenBucket(BucketSettings{Location: s3test.Location, Variables: proxy.GetVariables()}))
 
 	// A store that acknowledges an upload and drops it, and one that returns other bytes.
-	for _, faults := range []map[string]s3test.Fault{{"PUT": {Status: http.StatusOK}}, {"GET": {ShouldAlterResponse: true}}} {
+	for _, faults := range []map[string]s3test.Fault{
+		{"PUT": {Status: http.StatusOK}}, {"GET": {ShouldAlterResponse: true}},
+	} {
 		proxy.SetFaultSelector(func(request *http.Request) s3test.Fault { return faults[request.Method] })
 		if bucket.Upload(t.Context(), 2, local, false) == nil {
 			t.Errorf("an upload succeeded with the faults %+v", faults)
@@ -44,7 +46,8 @@ func TestObjectsAreCheckedOnTheWayToAndFromAnS3Server(t *testing.T) {
 	isDamageReported := false
 	readRange := func(offset, size int64) ([]byte, error) {
 		requestCount.Store(0)
-		file, err := new(Checker).Open(bucket.openObject(t.Context(), 1, entry.Name), entry, func() { isDamageReported = true })
+		object := bucket.openObject(t.Context(), 1, entry.Name)
+		file, err := new(Checker).Open(object, entry, func() { isDamageReported = true })
 		if err != nil {
 			return nil, err
 		}

@@ -201,7 +201,9 @@ func (a *Archive) restoreList(header protocol.Header, list list) (protocol.Manif
 	} else if a.readBucket(header.Round) == nil && check(a.config.Storage.Open(header.Round, list.name)) == nil {
 		return entry, os.RemoveAll(path)
 	}
-	err := a.restoreFile(header.Round, newListEntry(header, list), func(path string) error { return check(openLocalFile(path)) })
+	err := a.restoreFile(header.Round, newListEntry(header, list), func(path string) error {
+		return check(openLocalFile(path))
+	})
 	return entry, err
 }
 

@@ -84,7 +84,11 @@ func (a *Archive) openStoredFile(round uint64, name string) (StoredFile, error) 
 		return file, err
 	}
 	if bucket := a.readBucket(round); bucket != nil {
-		return bucket.openObject(a.ctx, round, name), nil
+		ctx := a.ctx
+		if ctx.Err() != nil { // Close has ended the reads before it, and published rounds remain readable.
+			ctx = context.WithoutCancel(ctx)
+		}
+		return bucket.openObject(ctx, round, name), nil
 	}
 	file, storageErr := a.config.Storage.Open(round, name)
 	if errors.Is(storageErr, fs.ErrNotExist) {

@@ -33,12 +33,13 @@ func openBucket(location string) *archive.Bucket {
 
 func newBucketArchive(t *testing.T) *bucketArchive {
 	a, peer := &bucketArchive{location: filepath.Join(t.TempDir(), "bucket")}, archivetest.NewCompleteFixture(t)
-	a.Fixture = archivetest.NewCompleteFixture(t, http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
+	countRequests := func(response http.ResponseWriter, request *http.Request) {
 		if request.URL.RawQuery != "" {
 			a.downloadCount.Add(1)
 		}
 		peer.ServeHTTP(response, request)
-	}))
+	}
+	a.Fixture = archivetest.NewCompleteFixture(t, http.HandlerFunc(countRequests))
 	for _, round := range archivetest.GetLongChain()[3:] {
 		for _, f := range []*archivetest.Fixture{peer, a.Fixture} {
 			f.RequireError(f.RunWriteJob(round), nil)

@@ -117,7 +117,8 @@ func (f *fetcher) checkSpace(size, pendingBytes int64) error {
 	requiredBytes := pendingBytes + (backfillReserveFactor-1)*size
 	freeBytes, err := f.config.GetFreeBytes()
 	if err == nil && freeBytes < uint64(requiredBytes) {
-		err = fmt.Errorf("%w: %d bytes are free, expected %d for a transcript of %d", errNoSpace, freeBytes, requiredBytes, size)
+		err = fmt.Errorf("%w: %d bytes are free, expected %d for a transcript of %d",
+			errNoSpace, freeBytes, requiredBytes, size)
 	}
 	return err
 }

@@ -118,7 +118,9 @@ func StartWorker(layout *pool.Layout, config WorkerConfig) {
 	})
 }
 
-func (f *fetcher) fetchIntoParts(request fetchRequest, store parts.Store) (verified archive.VerifiedTranscript, err error) {
+func (f *fetcher) fetchIntoParts(
+	request fetchRequest, store parts.Store,
+) (verified archive.VerifiedTranscript, err error) {
 	peer := source{f, request.Peer, request.Round, request.RequestTimeout, 0}
 	err = f.useStaging(stagingKey{round: request.Round}, func(target *staging, _ bool) error {
 		report, err := peer.fetchTranscript(request.InputCount, target, func(protocol.ManifestEntry) bool { return false })

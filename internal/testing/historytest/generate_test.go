@@ -41,7 +41,8 @@ func backdateNetwork(c *clustertest.Cluster, roundCount uint64) *testnet.Network
 		paths = append(paths, directory.GetPath(operatordir.NetworkName))
 	}
 	template := *c.Network
-	template.GenesisTime = time.Now().UTC().Truncate(time.Millisecond).Add(-time.Duration(roundCount) * template.RoundDuration)
+	age := time.Duration(roundCount) * template.RoundDuration
+	template.GenesisTime = time.Now().UTC().Truncate(time.Millisecond).Add(-age)
 	network := testnet.NewWithKeys(template, c.IssuerKey, identityKeys, shareKeys)
 	for _, path := range paths {
 		c.RequireSuccess(os.WriteFile(path, network.Encode(), 0o644))
@@ -69,7 +70,8 @@ func generateHistory(c *clustertest.Cluster, network *testnet.Network, roundCoun
 	}()
 	var current *testnet.Transcript
 	results := make(chan machine.Result, 1)
-	config := archivetest.NewConfig(c.T, scratchPath, network, func(uint64) *testnet.Transcript { return current }, results)
+	findRound := func(uint64) *testnet.Transcript { return current }
+	config := archivetest.NewConfig(c.T, scratchPath, network, findRound, results)
 	writer := cryptotest.Must(archive.Open(config))
 	var last protocol.SignedHeader
 	for current = range rounds {

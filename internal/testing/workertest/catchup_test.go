@@ -31,7 +31,8 @@ func TestWorkersFetchAndVerifyMissedRounds(t *testing.T) {
 	c.WaitUntil(func() error {
 		status, pendingCopies := c.GetStatus(1), listSamples(fetchMetrics(c, 1), "petrel_archive_pending_copies")[0]
 		if status.LatestRound < lastRound || status.Transcripts.MissingCount > 0 || pendingCopies > 0 {
-			return fmt.Errorf("at round %d with %+v and %g pending copies", status.LatestRound, status.Transcripts, pendingCopies)
+			return fmt.Errorf("at round %d with %+v and %g pending copies",
+				status.LatestRound, status.Transcripts, pendingCopies)
 		}
 		return nil
 	})

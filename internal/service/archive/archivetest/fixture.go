@@ -167,7 +167,9 @@ func (s *responseStream) Write(data []byte) (int, error) {
 	return s.body.Write(data)
 }
 
-func writeFiles(round *testnet.Transcript, directory string, areInputs bool) (entries []protocol.ManifestEntry, err error) {
+func writeFiles(
+	round *testnet.Transcript, directory string, areInputs bool,
+) (entries []protocol.ManifestEntry, err error) {
 	for name, content := range round.Files {
 		if err == nil && slices.Contains(inputFiles, name) == areInputs {
 			entries = append(entries, roundrecord.NewManifestEntry(name, content))
@@ -219,7 +221,8 @@ func NewWriteJob(round *testnet.Transcript, previous protocol.SignedHeader) publ
 		Decision: round.Records.Decision, PreviousDecision: round.Records.PreviousDecision,
 		Root: header.InputRoot, Count: header.InputCount,
 	}
-	return publish.WriteTranscript{Draft: publish.Draft{Round: header.Round, Inputs: inputs, Previous: previous}, Header: header}
+	draft := publish.Draft{Round: header.Round, Inputs: inputs, Previous: previous}
+	return publish.WriteTranscript{Draft: draft, Header: header}
 }
 
 // RunWriteJob writes the transcript of round.

@@ -66,7 +66,9 @@ func (l listing) needsCopies(d descriptor) bool {
 
 // AddCopies implements archive.Storage. All parts of one worker go to one other, so that the loss
 // of two workers spares more rounds.
-func (s *Storage) AddCopies(ctx context.Context, round uint64, files []protocol.ManifestEntry, waitForTurn func()) error {
+func (s *Storage) AddCopies(
+	ctx context.Context, round uint64, files []protocol.ManifestEntry, waitForTurn func(),
+) error {
 	l := s.listParts(round)
 	if l.getCopyCount() == 1 {
 		return nil
