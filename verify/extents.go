@@ -18,8 +18,8 @@ import (
 
 func isListFile(name string) bool { return slices.Contains(ListFiles, name) }
 
-func (c *transcriptCheck) locateWholeFiles(isSelected func(name string) bool) map[string]extent.Set {
-	extents := map[string]extent.Set{}
+func (c *transcriptCheck) locateWholeFiles(isSelected func(name string) bool) map[string][]Extent {
+	extents := map[string][]Extent{}
 	for _, entry := range c.manifest.Files {
 		if isSelected(entry.Name) {
 			extents[entry.Name] = extent.NewSet(0, entry.Size)
@@ -29,14 +29,14 @@ func (c *transcriptCheck) locateWholeFiles(isSelected func(name string) bool) ma
 }
 
 // locateRange returns the chunks that checkRows reads for part. The mix records need not be valid.
-func (c *transcriptCheck) locateRange(part partition.Part) map[string]extent.Set {
+func (c *transcriptCheck) locateRange(part partition.Part) map[string][]Extent {
 	extents := c.locateWholeFiles(func(name string) bool {
 		return name == protocol.HeaderFile || name == protocol.RecordsFile
 	})
 	// addElements adds the elements of a file from firstOffset on, and the rest of their chunks.
 	addElements := func(name string, firstOffset int64, elements extent.Set, elementSize int64) {
 		entry, _ := c.manifest.FindFile(name)
-		chunks := extents[name]
+		chunks := extent.Set(extents[name])
 		for _, e := range elements {
 			e = extent.Extent{Start: firstOffset + e.Start*elementSize, End: firstOffset + e.End*elementSize}
 			chunks = chunks.Add(alignExtent(e, contenthash.ChunkSize))

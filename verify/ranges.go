@@ -17,12 +17,22 @@ import (
 var ListFiles = []string{protocol.HeaderFile, protocol.RecordsFile,
 	protocol.BatchesFile, protocol.PreviousInputsFile, protocol.InputsFile, protocol.OutputsFile}
 
+// Extent is the bytes of a file from the offset Start up to End.
+type Extent = extent.Extent
+
+// Exchanger sends messages[k] to range k, and returns the message of each range for step.
+type Exchanger interface {
+	Exchange(ctx context.Context, step string, messages [][]byte) ([][]byte, error)
+}
+
 // RangeJob is the part of one worker in TranscriptWithWorkers.
 type RangeJob struct {
-	Ranges partition.Partition
+	RowCount int
+	// Range k has the entries from Bounds[k] up to Bounds[k+1] of each vector of the shuffle proof.
+	Bounds []int
 	Index  int
 	// Extents has, for each range, the bytes that it may read of each file. They are whole chunks of the content hash.
-	Extents []map[string]extent.Set
+	Extents []map[string][]Extent
 	// PayloadKey is the secret key of the PayloadSum.
 	PayloadKey [32]byte
 }
@@ -35,16 +45,16 @@ type RangeRunner func(ctx context.Context, jobs []RangeJob) ([]PayloadSum, error
 // Transcript accepts, but its error need not be the first in order, or a *Failure.
 func TranscriptWithWorkers(
 	ctx context.Context, network *protocol.Network, directory fs.FS,
-	divideRows func(rowCount int) partition.Partition, runRanges RangeRunner,
+	divideRows func(rowCount int) (bounds []int), runRanges RangeRunner,
 ) (*Report, error) {
 	c := newTranscriptCheck(network, directory)
 	return c.runChecks(func() error {
 		if c.records.Version == 1 {
 			return errors.New("a transcript of format 1 has no ranges")
 		}
-		jobs := c.createJobs(divideRows(c.header.InputCount))
+		jobs := c.createJobs(partition.Partition{RowCount: c.header.InputCount, Bounds: divideRows(c.header.InputCount)})
 		c.part = partition.NewWhole(c.header.InputCount)
-		c.extents = []map[string]extent.Set{c.locateWholeFiles(isListFile)}
+		c.extents = []map[string][]Extent{c.locateWholeFiles(isListFile)}
 		return c.checkListsAndRows(ctx, func(ctx context.Context) error {
 			sums, err := runRanges(ctx, jobs)
 			if err == nil && len(sums) != len(jobs) {
@@ -61,22 +71,24 @@ func TranscriptWithWorkers(
 // TranscriptRange is for package client/transcript. It checks one range, and reads only the job's Extents.
 // After an error, the caller must cancel the other ranges.
 func TranscriptRange(
-	ctx context.Context, network *protocol.Network, directory fs.FS, job RangeJob, exchanger partition.Exchanger,
+	ctx context.Context, network *protocol.Network, directory fs.FS, job RangeJob, exchanger Exchanger,
 ) (*Report, PayloadSum, error) {
 	c := newTranscriptCheck(network, directory)
 	c.decrypted.key = job.PayloadKey
 	report, err := c.runChecks(func() error {
-		c.part, c.extents = partition.Part{Partition: job.Ranges, Index: job.Index, Exchanger: exchanger}, job.Extents
+		ranges := partition.Partition{RowCount: job.RowCount, Bounds: job.Bounds}
+		c.part, c.extents = partition.Part{Partition: ranges, Index: job.Index, Exchanger: exchanger}, job.Extents
 		return c.checkDataFiles(ctx, c.checkRows)
 	})
 	return report, c.decrypted.sum, err
 }
 
 func (c *transcriptCheck) createJobs(ranges partition.Partition) []RangeJob {
-	jobs, extents := make([]RangeJob, ranges.CountRanges()), make([]map[string]extent.Set, ranges.CountRanges())
+	jobs, extents := make([]RangeJob, ranges.CountRanges()), make([]map[string][]Extent, ranges.CountRanges())
 	for index := range jobs {
 		extents[index] = c.locateRange(partition.Part{Partition: ranges, Index: index})
-		jobs[index] = RangeJob{Ranges: ranges, Index: index, Extents: extents, PayloadKey: c.decrypted.key}
+		jobs[index] = RangeJob{RowCount: ranges.RowCount, Bounds: ranges.Bounds, Index: index, Extents: extents,
+			PayloadKey: c.decrypted.key}
 	}
 	return jobs
 }

@@ -23,12 +23,12 @@ func verifyInRanges(network *protocol.Network, directory fstest.MapFS, getCopy f
 	maps.DeleteFunc(lists, func(name string, _ *fstest.MapFile) bool {
 		return name != protocol.ManifestFile && !slices.Contains(verify.ListFiles, name)
 	})
-	divideRows := func(rowCount int) partition.Partition {
+	divideRows := func(rowCount int) []int {
 		n := partition.GetVectorLength(rowCount)
-		return partition.Partition{RowCount: rowCount, Bounds: []int{0, max(n/5, 1), max(n/2, 2), n}}
+		return []int{0, max(n/5, 1), max(n/2, 2), n}
 	}
 	runRanges := func(ctx context.Context, jobs []verify.RangeJob) ([]verify.PayloadSum, error) {
-		return pooltest.RunParts(ctx, jobs[0].Ranges,
+		return pooltest.RunParts(ctx, partition.Partition{RowCount: jobs[0].RowCount, Bounds: jobs[0].Bounds},
 			func(ctx context.Context, part partition.Part) (verify.PayloadSum, error) {
 				job := jobs[part.Index]
 				_, sum, err := verify.TranscriptRange(ctx, network, getCopy(job), job, part.Exchanger)

@@ -10,7 +10,6 @@ import (
 
 	"petrel.example/petrel/internal/crypto/decrypt"
 	"petrel.example/petrel/internal/crypto/partition"
-	"petrel.example/petrel/internal/platform/extent"
 	"petrel.example/petrel/internal/roundrecord"
 	"petrel.example/petrel/protocol"
 )
@@ -41,7 +40,7 @@ type transcriptCheck struct {
 	sampling  idSampling
 	// part is the rows that this machine checks, and extents has the bytes that each range of it reads.
 	part    partition.Part
-	extents []map[string]extent.Set
+	extents []map[string][]Extent
 	// decrypted receives the payloads of the plaintexts.
 	decrypted *multisetHash
 
@@ -66,7 +65,7 @@ func Transcript(ctx context.Context, network *protocol.Network, directory fs.FS)
 func (c *transcriptCheck) checkWhole(ctx context.Context) (*Report, error) {
 	return c.runChecks(func() error {
 		c.part = partition.NewWhole(c.header.InputCount)
-		c.extents = []map[string]extent.Set{c.locateWholeFiles(func(string) bool { return true })}
+		c.extents = []map[string][]Extent{c.locateWholeFiles(func(string) bool { return true })}
 		return c.checkListsAndRows(ctx, c.checkRows)
 	})
 }

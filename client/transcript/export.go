@@ -123,7 +123,7 @@ type transfer struct {
 	// timeout, if set, ends the download with download.ErrTimeout. It does not limit verification.
 	timeout *download.Timeout
 	// extents, if set, selects the files to get from sources, and their bytes.
-	extents map[string]extent.Set
+	extents map[string][]extent.Extent
 	// verifyTranscript, if set, replaces verify.Transcript.
 	verifyTranscript func(context.Context, fs.FS) (*verify.Report, error)
 }

@@ -172,12 +172,13 @@ func (e *export) saveWithWorkers(
 	request := rangeRequest{Network: f.network.Encode(), Manifest: manifest.Encode(), Origin: method.origin,
 		Timeout: method.timeout, HedgeDelay: f.roster.HedgeDelay, RetryTimeout: f.roster.RetryTimeout}
 	method.verifyTranscript = func(ctx context.Context, files fs.FS) (*verify.Report, error) {
-		return verify.TranscriptWithWorkers(ctx, f.network, files, layout.GetPartition,
+		return verify.TranscriptWithWorkers(ctx, f.network, files,
+			func(rowCount int) []int { return layout.GetPartition(rowCount).Bounds },
 			func(ctx context.Context, jobs []verify.RangeJob) ([]verify.PayloadSum, error) {
 				return runRanges(ctx, workers, request, jobs)
 			})
 	}
-	method.extents = map[string]extent.Set{}
+	method.extents = map[string][]extent.Extent{}
 	for _, name := range verify.ListFiles {
 		entry, _ := manifest.FindFile(name)
 		method.extents[name] = extent.NewSet(0, entry.Size)
@@ -195,7 +196,7 @@ func runRanges(
 ) ([]verify.PayloadSum, error) {
 	_, layouts := pool.NewLocalLayouts(ctx, slices.Repeat([]pool.Endpoint{{Weight: 1}}, len(jobs))...)
 	for index, layout := range layouts {
-		exchanger := pool.NewMailbox(layout).NewPart(0, jobs[index].Ranges.RowCount).Exchanger
+		exchanger := pool.NewMailbox(layout).NewPart(0, jobs[index].RowCount).Exchanger
 		exchangeMethod.Handle(workers[index].mux, func(ctx context.Context, r exchangeRequest) ([][]byte, error) {
 			return exchanger.Exchange(ctx, r.Step, r.Messages)
 		})

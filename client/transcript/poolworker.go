@@ -61,8 +61,8 @@ func (c rangeChecker) Exchange(ctx context.Context, step string, messages [][]by
 func (c rangeChecker) serveRequest(ctx context.Context, request rangeRequest) (verify.PayloadSum, error) {
 	start, job := time.Now(), request.Job
 	round, sum, err := c.checkRange(ctx, request)
-	logger := c.logger.With("round", round, "row_count", job.Ranges.CountRows(job.Index),
-		"seconds", time.Since(start).Seconds())
+	rowCount := partition.Partition{RowCount: job.RowCount, Bounds: job.Bounds}.CountRows(job.Index)
+	logger := c.logger.With("round", round, "row_count", rowCount, "seconds", time.Since(start).Seconds())
 	if err != nil {
 		logger.Warn("the check of a range failed", "error", err)
 	} else {

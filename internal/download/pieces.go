@@ -60,7 +60,7 @@ var pieceBuffers = sync.Pool{New: func() any { return new(bytes.Buffer) }}
 // A manifest has hashes only of whole files, so a false piece is noticed late and cannot
 // be attributed. After an error, the caller downloads the remaining files whole.
 func (s *Set) StartPieces(
-	ctx context.Context, entries []protocol.ManifestEntry, extents map[string]extent.Set, sources []Source,
+	ctx context.Context, entries []protocol.ManifestEntry, extents map[string][]extent.Extent, sources []Source,
 	reportFile func(protocol.ManifestEntry),
 ) (wait func() error, err error) {
 	chunkCount := contenthash.CountChunks(protocol.Manifest{Files: entries}.SumFileSizes())
@@ -69,7 +69,7 @@ func (s *Set) StartPieces(
 	var spans []span // Parallel to download.Files.
 	var download resumable.Download
 	for _, entry := range roundrecord.SortFilesByFirstUse(entries) {
-		selected := extents[entry.Name]
+		selected := extent.Set(extents[entry.Name])
 		if extents == nil || entry.Size == 0 {
 			selected = extent.Set{{End: entry.Size}}
 		}
