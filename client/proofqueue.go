@@ -11,12 +11,16 @@ import (
 // maxQueuedProofCount is the size from which a call gains nothing by sharing a batch.
 const maxQueuedProofCount = 128
 
+// coresPerRunner limits the concurrent batches. With one at a time, a batch grows until it fills several cores,
+// and each call waits for two such batches.
+const coresPerRunner = 4
+
 // proofQueue verifies the submissions of concurrent calls in one batch, which costs a fraction of single checks.
 // A call that is alone waits for nothing. The zero value is ready for one network.
 type proofQueue struct {
-	mutex     sync.Mutex
-	next      *proofBatch // Nil if no call waits.
-	isRunning bool
+	mutex       sync.Mutex
+	next        *proofBatch // Nil if no call waits.
+	runnerCount int
 }
 
 type proofBatch struct {
@@ -36,8 +40,8 @@ func (q *proofQueue) verifyProofs(view *netview.View, submissions []*protocol.Su
 	}
 	batch, offset := q.next, len(q.next.submissions)
 	batch.submissions = append(batch.submissions, submissions...)
-	if !q.isRunning {
-		q.isRunning = true
+	if q.runnerCount < max(1, runtime.GOMAXPROCS(0)/coresPerRunner) && offset == 0 {
+		q.runnerCount++
 		go q.runBatches(view)
 	}
 	q.mutex.Unlock()
@@ -57,6 +61,9 @@ func (q *proofQueue) takeBatch() (batch *proofBatch) {
 	runtime.Gosched()
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	batch, q.next, q.isRunning = q.next, nil, q.next != nil
+	batch, q.next = q.next, nil
+	if batch == nil {
+		q.runnerCount--
+	}
 	return batch
 }
