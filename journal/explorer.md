@@ -38,3 +38,14 @@ sentence, a mistyped one got no verdict: the parser reported other text only for
 
 **Failed:** the chart's legend always had the word "Overdue", which the test for false alarms rejected. It now has only the kinds in use.
 In the screenshots, a duration before an operator's index read as "1.5 s 3 Oslo", and the chart was two screens down without a link to it.
+
+**On a real cluster** of five pools with two workers each, we stopped processes with SIGSTOP around a round of 300 rows:
+
+| Stopped | Round | The page said |
+|---|---|---|
+| The serving operator, 2 s | 2.2 s | It was paused for 2.0 s and skipped. The other four rows were untimed. |
+| Three operators, 15 s | 15.7 s | No quorum for 13.8 s, and a late start of 14.7 s |
+| One peer, 6 s | 1.9 s | The round waited 1.5 s for that peer, which sent nothing. |
+
+**Cost.** A round's document had 4 kB there, so 144 of them are about 0.6 MB. On 1.9 MB of prose with 20,000 IDs, half of them mistyped, the
+parser took 257, 233 and 168 ms, alternately with 148, 119 and 110 ms for release 0.4.0. On 1.9 kB, both stay below 5 ms.
