@@ -82,3 +82,25 @@ We went through each term of [the bound](../docs/security.md#how-long-malicious-
 The removed exemption never applied to a late round, the tolerated pause is below the timeout at that size, and allowances and budgets are unchanged.
 The decision alone takes 82.3 s of it, so 120 s would leave the mix 38 s, in place of 92.5 s. The disputes and the proofs alone take 46 s. That aim needs a shorter batch timeout, or fewer repeated attempts.
 [Verified chunks](verified-chunks.md#the-bound) later lowered it to 172.7 s.
+
+## Against 0.4.0 again
+
+We repeated the 1,914 plans after verified chunks, the stored link rate, and the new assignment of slices.
+
+| | Slower | Faster | Missed limits |
+|---|---|---|---|
+| The rebuilt schedule | 40 | 112 | 16, and 23 with 0.4.0 |
+| With those changes | 47 | 146 | 11 |
+
+**So the goal that no round be slower is still missed.** No family's mean rose by over 1.2%. That of `moving-restarts` fell from 32.0 to 20.1 s, and that of `large-round` from 105 to 95 s.
+
+An earlier pass had 49 slower plans. With four seeds each, 25 of them stayed slower on average, and we read the timelines of 15:
+
+- Most are races that either schedule can lose. One plan takes 5.4 s with one seed and 21 s with three others in 0.4.0, and now 21 s with all four.
+  In another, the round's only diagnosis starts 0.5 s earlier, and the slow link is then not found: 4.3 to 9.8 s.
+- Two plans were fixed by [ending the relays after wrong bytes](verified-chunks.md#what-went-and-what-stayed).
+- One processor at half speed costs 3.6 s in place of 3.1 s. That is the price of [deleting the exempt sharers](slow-workers.md), which cost more on real machines.
+- Four disputing liars reach 95 s in place of 85 s, with every seed.
+- One plan of restarts takes 32 s in place of 22 s with every seed, because a blocked operator lacks its fifth accuser in the second epoch.
+
+The largest new differences of the last pass, in `mixing-liars`, are from 13.4 to 23.2 s and from 29.4 to 43.4 s. Both are within that family's limit of 45 s. In each, the liars are excluded in another order, and so spoil more attempts.

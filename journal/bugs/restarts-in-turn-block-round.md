@@ -14,7 +14,7 @@ The search's family `moving-restarts` found it in the simulation. In 5 of 48 dra
 `TestRestartingOperatorsExcludeBlockedOnes` is unpublished at 180 s without the first change, and `TestRestartsDoNotReadmitBlockedOperators` without either one. They now take 27 and 38 s.
 The three plans of 500 rows among the five take 30 to 45 s. The default search includes the family, and a new one with operators that stay down.
 
-**Open: too little time for a chain.** 3 of 137 plans still miss the limit. Such plans have 60,000 rows and six to nine operators that restart about every second, without end.
+**Open: too little time for a chain.** 3 to 5 of 137 plans still miss the limit, depending on unrelated changes. Such plans have 60,000 rows and six to nine operators that restart about every second, without end.
 A chain needs five processes that last from their shuffles to their proofs, about 1.3 s in the model, and a restart loses the permutation.
 Choosing the five youngest processes might finish the slowest of these rotations. It was not tried: it helps only if the oldest process restarts next, and a liar could claim any age.
 
