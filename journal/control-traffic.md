@@ -34,6 +34,24 @@ the speed at which the sender reads. Stages, proofs, ring orders and accusations
 
 `TestTrafficIsProportionalToTheRecords` has 17 operators and 289 records. One operator needs 254 kB for the records and for each peer's IDs of them. It receives 456 kB, and 442 kB if every message is a second late.
 
-## Not done
+## Result
 
-The agreement and the release rule still repeat their messages twice a second for each undecided round. That is quadratic for each operator, and mattered only in the collapse above.
+33 operators shared ten cores of a machine that other programs loaded too. The goal is growth below the cube of the operator count, which is about 21 MB here.
+
+| Build | Round, s | Received, MB | With 9 operators, MB | Exponent |
+|---|---|---|---|---|
+| Statuses and relays as above | 39 | 21.0 | 0.41 | 3.03 |
+| Also complete confirmations only to peers that lack some | 71 | 28.9 | 0.45 | 3.21 |
+| The same, with a counter for each message kind | 58 | 20.9 | 0.43 | 2.99 |
+
+**So the goal is not met reliably.** The last change lowered the rate from 0.54 MB a second to 0.36 to 0.40. What remains follows the round's duration, and so the machine's load. In the last run, over the life of a process:
+
+| Kind | MB |
+|---|---|
+| Closes, updates and decisions of the agreement, also of the later rounds that came due | 11 to 12 |
+| Tips of batches | 3.8 |
+| Statuses | 3.3 |
+| Records | 2.0 |
+| Heartbeats; confirmations | 1.0; 0.8 |
+
+The agreement sends each peer a quorum of closes twice a second, and every operator forwards each decision whole. Intake repeats all tips twice a second. Those are next. They carry the promise of a receipt, and were not changed.

@@ -61,6 +61,11 @@ type round struct {
 	inputRoot   protocol.Hash
 	isForwarded bool
 	forwardedAt time.Duration // A value of Env.Uptime.
+
+	// hasSentAll says that all operators' confirmations have been broadcast. They then go only to
+	// lackingPeers, which have sent fewer since the last resend.
+	hasSentAll   bool
+	lackingPeers machine.OperatorSet
 }
 
 // Machine applies the release rule to every unpublished round, so the waits of overdue
@@ -124,9 +129,14 @@ func (m *Machine) Forget(lastRound uint64) {
 }
 
 // HandleMessage processes a message from a peer, and ignores those of other machines.
-func (m *Machine) HandleMessage(_ int, message machine.Message) {
-	if confirmations, ok := message.(Confirmations); ok {
-		m.addConfirmations(confirmations)
+func (m *Machine) HandleMessage(sender int, message machine.Message) {
+	confirmations, ok := message.(Confirmations)
+	if !ok {
+		return
+	}
+	m.addConfirmations(confirmations)
+	if r := m.rounds[confirmations.Round]; r != nil && len(confirmations.Signatures) < m.env.OperatorCount() {
+		r.lackingPeers.Add(sender)
 	}
 }
 
@@ -147,9 +157,21 @@ func (m *Machine) Tick() {
 	m.nextResendAt = m.env.Uptime + resendInterval
 	for _, number := range slices.Sorted(maps.Keys(m.rounds)) {
 		if r := m.rounds[number]; r.isDecided && number <= m.forgottenRound+agreement.TrackedRoundCount {
-			m.env.Broadcast(Confirmations{number, r.inputRoot, slices.Clip(r.signatures[r.inputRoot])})
+			m.resendConfirmations(number, r)
 		}
 	}
+}
+
+func (m *Machine) resendConfirmations(number uint64, r *round) {
+	message := Confirmations{number, r.inputRoot, slices.Clip(r.signatures[r.inputRoot])}
+	if r.hasSentAll {
+		for peer := range r.lackingPeers.All() {
+			m.env.Send(peer, message)
+		}
+	} else {
+		m.env.Broadcast(message)
+	}
+	r.hasSentAll, r.lackingPeers = len(message.Signatures) == m.env.OperatorCount(), 0
 }
 
 func (m *Machine) addConfirmations(confirmations Confirmations) {

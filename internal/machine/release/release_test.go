@@ -1,9 +1,11 @@
 package release
 
 import (
+	"slices"
 	"testing"
 	"time"
 
+	"petrel.example/petrel/internal/machine"
 	"petrel.example/petrel/internal/machine/agreement"
 	"petrel.example/petrel/internal/machine/machinetest"
 	"petrel.example/petrel/protocol"
@@ -123,4 +125,32 @@ func TestOnlyAllConfirmationsReleaseLongAfterCutoff(t *testing.T) {
 		m.env.Wall = m.env.Network.Cutoff(1).Add(elapsed)
 		checkThreshold(t, m, threshold)
 	}
+}
+
+func TestCompleteConfirmationsGoOnlyToPeersThatLackSome(t *testing.T) {
+	env := machinetest.NewEnv(1, 9)
+	m, all := New(env), Confirmations{Round: 1, InputRoot: protocol.Hash{1}}
+	all.Signatures = machinetest.SignAll(machine.NewOperatorSet(1, 2, 3, 4, 5, 6, 7, 8, 9), all.Statement())
+	m.Decide(1, all.InputRoot)
+	expectResend := func(expected ...int) {
+		t.Helper()
+		env.TakeEffects()
+		env.Uptime += resendInterval
+		m.Tick()
+		var recipients []int
+		for _, envelope := range env.TakeEffects().Messages {
+			recipients = append(recipients, envelope.Recipient)
+		}
+		if !slices.Equal(recipients, expected) {
+			t.Errorf("recipients %v, expected %v", recipients, expected)
+		}
+	}
+	expectResend(machine.AllPeers)
+	m.HandleMessage(2, all)
+	expectResend(machine.AllPeers)
+	m.HandleMessage(3, all)
+	expectResend()
+	m.HandleMessage(4, Confirmations{1, all.InputRoot, all.Signatures[:8]})
+	expectResend(4)
+	expectResend()
 }
