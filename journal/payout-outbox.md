@@ -183,3 +183,19 @@ There it kills the worker, or in a second run crashes PostgreSQL. The loop's old
 - A mirror in a local directory is staged after its verification, not during it.
 - Closing a network expires all of its pending charges in one transaction.
 - With an external payment system, the wallet can pay from a commit that a standby lacks, if the primary restarted while that commit waited. The new primary settles the round again with the same IDs, unless the network forks or is abandoned first.
+
+## Charges at a fixed 30,000 a second
+
+`walletbench --rows 300000 --rate 30000` ran on 16 virtual cores of an idle machine with AVX2, for the back end, PostgreSQL and the delay of 1.5 ms together. Every run kept the rate, and no warm-up is left out.
+
+| Go | Median (ms) | p99 (ms) | CPU seconds of a whole run |
+|---|---|---|---|
+| One batch of proofs at a time | 48.7, 43.3, 38.0 | 175, 96, 87 | 124, 125, 117 |
+| One batch for each four cores (kept) | 31.4, 27.2, 28.0 | 76, 80, 71 | 164, 148, 152 |
+| The same with 16 open groups in place of 8, one run | 29.0 | 72 | |
+
+A single batch grew until it filled several cores, and each call waited for two of them. Smaller batches cost more CPU time for each proof. In two runs on a host that withheld much of the CPU time, the kept form had
+medians of 64 and 124 ms, and the old one 72 ms under less contention. So the gain needs idle cores.
+
+The goal of a p99 of 50 ms is missed. The guess that the cold start causes the tail was wrong: runs of 30 s in place of 10 gave 87, 97 and 131 ms, with one batch at a time. Six Node.js processes have the same tail,
+which points to PostgreSQL, but that was not traced.

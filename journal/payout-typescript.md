@@ -87,3 +87,19 @@ At 3,000 a second, the median latency was 40 ms and p99 was 278 ms, in one run o
 
 `test/payout-crash.test.js` stops a worker before each statement and after each commit, 59 or 60 steps in all, and there kills either the worker or PostgreSQL. Eight callers add charges meanwhile.
 Its round has three ranges, a refused payload and refunds. `test/payout-verifier.test.js` replays the child's real output, cut at each boundary, with a range missing or repeated, and with a kill after the verdict.
+
+## On an idle machine
+
+The first figure on 32 cores was 1.93 s against 1.12 s, from the start of the process. A worker awaits a publication with its code loaded, its network file parsed and its store open, so `walletbench` now reports that startup apart, for every program.
+The worker itself did not get faster. Its first requests, the child's start and all connections still count.
+
+| 60,000 outputs, three runs (s) | Startup | Then, on 32 cores | To verification alone | On 16 cores |
+|---|---|---|---|---|
+| Verification alone | 0.02 | 1.03, 1.05, 1.14 | | 1.50, 1.49, 1.40 |
+| Go, payable | 0.04 to 0.05 | 1.08, 1.06, 1.12 | 1.05, 1.01, 0.98 | 1.54, 1.52, 1.41 |
+| TypeScript, payable | 0.36 to 0.43 | 1.33, 1.37, 1.36 | 1.29, 1.30, 1.19 | 1.87, 1.67, 1.67 |
+
+So a running worker is just at the goal of 1.3. With its startup, the ratio is 1.5 to 1.6.
+
+A charge costs the event loop 60 µs or more, and the profile is flat: the submission's ID, the largest part, takes a fifth. One process therefore cannot serve 30,000 a second. Six processes of `node:cluster` on one store kept that rate,
+with medians of 27.2, 26.3 and 27.5 ms and a p99 of 93, 91 and 103 ms, on 32 cores. Smaller groups raise the CPU time to 130 µs a charge.

@@ -53,3 +53,21 @@ Whole chunks cost 158 MB here, at the edges of about 290 intervals for each work
 
 Every transcript vector also runs in three unequal ranges, and with two IDs in a pass. Both must agree with `verify.Transcript`. Another test gives one range a false byte that belongs to its neighbour's rows.
 `client.TestPoolVerifiesARoundAndOutlivesItsWorkers` uses real connections, and stops one worker during the download and then the other.
+
+## At size
+
+`tools/walletbench` settled 750,000 rows of nine shuffles on an idle machine with 32 virtual cores and AVX2. The caller, PostgreSQL and a delay of 1.4 ms had eight of them. The operators served over loopback from the other 24, which the workers shared.
+
+| Seconds, in three runs | The caller alone | With three workers of eight cores |
+|---|---|---|
+| Download and verification alone | 25.7, 25.7, 27.2 | 11.1, 11.7, 11.0 |
+| Payable | 26.0, 26.1, 27.6 | 11.0, 11.4, 11.4 |
+| All paid | 28.5, 28.7, 30.3 | 13.6, 14.2, 14.0 |
+| Every outcome recorded | 30.7, 31.0, 32.9 | 15.7, 16.4, 16.3 |
+| Largest memory of the caller; of a worker (MiB) | 588 | 243; 443 |
+
+So one machine misses the goal of 20 s with AVX2. Staging is hidden, and the verifier is the limit: 277 µs of a virtual core for each row. Sixteen cores took 17.3 to 19.4 s. The loaded machine above, with AVX-512, needed 120 µs.
+
+On separate machines with AVX-512, `petrel verify` with three 8-core workers took 38.1 s for 3,858,720 rows and eight shuffles (8.0 GB), once. The hosts were busy, two regions were 80 ms away, and the operators were mixing the next round.
+Each worker took 37.7 s and 430 to 492 MB, about as much memory as for a fifth of those rows. The caller used 21 CPU seconds. Whether cores, links or disks limited the workers was not measured.
+At that rate 6,000,000 rows take 59 s before any settlement, and a fourth worker on the caller's idle cores should shorten that. Neither that size nor a settlement has run on separate machines.
