@@ -17,8 +17,8 @@ func (d *Directory) ListShareDirectories(networkID protocol.Hash) ([]string, err
 	if d.Config.ShareCopyDirectory == "" {
 		return directories, nil
 	}
-	root, rootErr := filepath.Abs(d.Path)
-	copyRoot, copyErr := filepath.Abs(d.GetPath(d.Config.ShareCopyDirectory))
+	root, rootErr := resolvePath(d.Path)
+	copyRoot, copyErr := resolvePath(d.GetPath(d.Config.ShareCopyDirectory))
 	relative, relativeErr := filepath.Rel(root, copyRoot)
 	if err := errors.Join(rootErr, copyErr, relativeErr); err != nil {
 		return nil, fmt.Errorf("share_copy_directory: %w", err)
@@ -29,4 +29,17 @@ func (d *Directory) ListShareDirectories(networkID protocol.Hash) ([]string, err
 	}
 	name := fmt.Sprintf("%.16s-%.16s", networkID.String(), d.GetPublicKey().String())
 	return append(directories, filepath.Join(copyRoot, name)), nil
+}
+
+// resolvePath returns path as an absolute one, without symbolic links in the part of it that can be read.
+func resolvePath(path string) (string, error) {
+	path, err := filepath.Abs(path)
+	if err != nil || filepath.Dir(path) == path {
+		return path, err
+	}
+	if resolved, err := filepath.EvalSymlinks(path); err == nil {
+		return resolved, nil
+	}
+	parent, err := resolvePath(filepath.Dir(path))
+	return filepath.Join(parent, filepath.Base(path)), err
 }

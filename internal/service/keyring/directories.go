@@ -7,13 +7,27 @@ import (
 	"maps"
 	"os"
 	"path/filepath"
+	"slices"
+	"sync/atomic"
 	"time"
 
 	"petrel.example/petrel/internal/roundrecord"
 )
 
-// retryInterval is the time after which a failed pass is repeated.
-const retryInterval = 10 * time.Second
+const (
+	// retryInterval is the time after which a failed pass is repeated.
+	retryInterval = 10 * time.Second
+	// maxPassDuration is the time after which an unfinished pass counts as failed.
+	maxPassDuration = 2 * time.Second
+)
+
+// shareDirectory has its own goroutine, so that a blocked file system delays no erasure in another.
+type shareDirectory struct {
+	path string
+	// isDirty asks for a pass.
+	isDirty   chan struct{}
+	hasFailed atomic.Bool
+}
 
 // storeShare syncs a new share to the first directory. The next pass copies it to the others.
 func (s *Service) storeShare(key *roundrecord.Key, expiryRound uint64, secrets []byte) error {
@@ -40,47 +54,51 @@ func (s *Service) addShare(file *shareFile) bool {
 }
 
 func (s *Service) requestPass() {
-	select {
-	case s.isDirty <- struct{}{}:
-	default:
+	for _, directory := range s.directories {
+		select {
+		case directory.isDirty <- struct{}{}:
+		default:
+		}
 	}
 }
 
-// runMaintenance keeps exactly the needed shares in each directory. It makes a pass after each published round.
-func (s *Service) runMaintenance() {
+// runMaintenance keeps exactly the needed shares in directory. It makes a pass after each published round.
+func (s *Service) runMaintenance(directory *shareDirectory) {
 	var retry <-chan time.Time
 	for isFirstPass := true; ; isFirstPass = false {
 		select {
 		case <-s.ctx.Done():
 			return
-		case <-s.isDirty:
+		case <-directory.isDirty:
 		case <-retry:
 		}
-		var err error
-		loadedCount := 0
-		for _, directory := range s.Directories {
-			count, scanErr := s.scanDirectory(directory)
-			loadedCount, err = loadedCount+count, errors.Join(err, scanErr)
-			if count > 0 {
-				s.reportShares() // The next directory may hang.
-			}
+		watchdog := time.AfterFunc(maxPassDuration, func() {
+			s.Logger.Error("a directory of key shares does not respond", "path", directory.path)
+			directory.hasFailed.Store(true)
+		})
+		loadedCount, err := s.scanDirectory(directory.path)
+		isLastFirstScan := false // A share is missing only once every directory has been read.
+		if isFirstPass {
+			isLastFirstScan = int(s.scannedCount.Add(1)) == len(s.directories)
 		}
-		if isFirstPass && loadedCount == 0 {
+		if loadedCount > 0 || isLastFirstScan {
 			s.reportShares()
+			s.requestPass()
 		}
-		for _, directory := range s.Directories {
-			err = errors.Join(err, s.repairDirectory(directory))
-		}
+		err = errors.Join(err, s.repairDirectory(directory.path))
 		if retry = nil; err != nil {
 			s.Logger.Error("cannot read, copy or erase a key share", "error", err)
 			retry = time.After(retryInterval)
 		}
-		s.hasFailed.Store(err != nil)
+		watchdog.Stop()
+		directory.hasFailed.Store(err != nil)
 	}
 }
 
-// HasFailed reports whether the last pass left a share uncopied or unerased.
-func (s *Service) HasFailed() bool { return s.hasFailed.Load() }
+// HasFailed reports whether the last pass over some directory is overdue, or left a share uncopied or unerased.
+func (s *Service) HasFailed() bool {
+	return slices.ContainsFunc(s.directories, func(d *shareDirectory) bool { return d.hasFailed.Load() })
+}
 
 // scanDirectory erases the shares that are not needed, and loads the others.
 func (s *Service) scanDirectory(directory string) (loadedCount int, err error) {

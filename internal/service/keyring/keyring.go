@@ -27,6 +27,7 @@ type Config struct {
 	// Secret encrypts the share files. It must outlive them.
 	Secret []byte
 	// Directories each get a copy of every share. A key is approved once the first has synced it.
+	// Their parents must exist.
 	Directories []string
 	// EncodeFirstShare returns a new copy of the share of the network file's key, or nil.
 	EncodeFirstShare func() []byte
@@ -38,14 +39,14 @@ type Config struct {
 // Service is safe for concurrent use.
 type Service struct {
 	Config
-	cipher     fileCipher
-	dealer     dealer
-	ctx        context.Context
-	cancel     context.CancelFunc
-	goroutines sync.WaitGroup
-	// isDirty asks for a pass over the directories.
-	isDirty   chan struct{}
-	hasFailed atomic.Bool
+	cipher      fileCipher
+	dealer      dealer
+	ctx         context.Context
+	cancel      context.CancelFunc
+	goroutines  sync.WaitGroup
+	directories []*shareDirectory
+	// scannedCount is the number of directories that have been read at least once.
+	scannedCount atomic.Int32
 	// reportMutex keeps the results SharesHeld in the order of their content.
 	reportMutex sync.Mutex
 	// lastJob is closed once all jobs of the dealer have ended. Only Start uses it.
@@ -64,14 +65,18 @@ func New(config Config) (*Service, error) {
 		return nil, err
 	}
 	s := &Service{
-		Config: config, cipher: cipher, isDirty: make(chan struct{}, 1), lastJob: make(chan struct{}),
+		Config: config, cipher: cipher, lastJob: make(chan struct{}),
 		keys:   rotation.SetKeys{Schedule: protocol.NewKeySchedule(config.Network.ID)},
 		shares: map[protocol.Hash]*shareFile{}, cache: map[protocol.Hash]*roundrecord.Key{},
 	}
 	close(s.lastJob)
 	s.dealer = dealer{network: config.Network, self: config.Self, storeShare: s.storeShare}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
-	s.goroutines.Go(s.runMaintenance)
+	for _, path := range config.Directories {
+		directory := &shareDirectory{path: path, isDirty: make(chan struct{}, 1)}
+		s.directories = append(s.directories, directory)
+		s.goroutines.Go(func() { s.runMaintenance(directory) })
+	}
 	return s, nil
 }
 

@@ -202,3 +202,28 @@ func TestFailedWriteGivesNoKeyToApprove(t *testing.T) {
 		t.Error("no error, although the directory is a file")
 	}
 }
+
+// An unmounted disk leaves its mount point, where a share would be hidden from the erasure once the disk is back.
+func TestShareIsNotCopiedBelowAMissingDirectory(t *testing.T) {
+	members, job := deal(t)
+	m := members[0]
+	keys := newKeys(runJob[rotation.ShareStored](m, job).KeyID, 1)
+	m.Close()
+	missing := filepath.Join(t.TempDir(), "missing")
+	m = startMember(t, 1, m.Directories[0], filepath.Join(missing, "operator"))
+	m.Start(keys)
+	isCreated := func() bool { _, err := os.Stat(missing); return err == nil }
+	m.waitUntil("a failure", func() bool { return m.HasFailed() || isCreated() })
+	if isCreated() {
+		t.Errorf("%s is created", missing)
+	}
+}
+
+func (m *member) waitUntil(description string, isDone func() bool) {
+	m.t.Helper()
+	for deadline := time.Now().Add(20 * time.Second); !isDone(); time.Sleep(time.Millisecond) {
+		if time.Now().After(deadline) {
+			m.t.Fatalf("timeout while waiting for %s", description)
+		}
+	}
+}

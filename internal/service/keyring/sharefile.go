@@ -85,7 +85,11 @@ func writeInPlace(path string, content []byte) error {
 	return errors.Join(err, file.Truncate(int64(len(content))), file.Sync(), file.Close())
 }
 
+// writeTo creates no parent of directory. Its disk may be unmounted, and would later hide the file from its erasure.
 func (f *shareFile) writeTo(directory string) error {
+	if _, err := os.Stat(filepath.Dir(directory)); err != nil {
+		return err
+	}
 	if err := durable.MakeDirectory(directory, 0o700); err != nil {
 		return err
 	}
