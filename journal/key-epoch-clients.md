@@ -25,7 +25,7 @@ Neither can detect an early rotation, or a network that turned rotation on later
 ## Evidence in an upgraded network
 
 The network file does not show a marker that was adopted later. So `petrel verify --evidence` accepted an honest batch of the second key as an `invalid_batch`, if the accuser left out `key_header`.
-It now fetches the amendments for just such items. Without an answer it keeps the verdict of 0.4.0, which worked offline, and prints the condition under which that holds.
+It now fetches the amendments for just such items. Without an answer it first kept the verdict of 0.4.0, with a warning. Since [the review](reviews/key-epochs-review.md) it refuses.
 
 ## What the specification did not say
 

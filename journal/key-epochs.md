@@ -32,7 +32,7 @@ An honest shuffle proof fails under another key. So without a change, anyone cou
 | The key ID in place of the network ID in those signatures | Self-contained, but every place that checks a batch's signature, on workers too, would need the key schedule. |
 | Evidence carries a header that determines the key | Chosen. |
 
-One gap remains. In a network that adopts marker 3 later, the network file does not show that the header is required. Operators pass their configuration, and a verifier that has only the file can still be deceived.
+One gap remained. In a network that adopts marker 3 later, the network file does not show that the header is required. Operators pass their configuration, and a verifier that has only the file could still be deceived. [The review](reviews/key-epochs-review.md) closed that gap.
 
 ## The ceremony
 

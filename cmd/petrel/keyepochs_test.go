@@ -108,3 +108,16 @@ func TestSubmitAfterTheLastCutoffOfAKeyWaitsForItsExpiry(t *testing.T) {
 		t.Error("the rerun has replaced the submissions in the state file")
 	}
 }
+
+func TestMirrorHoldsTheRoundsOfALostKey(t *testing.T) {
+	cluster, s := startMockNetwork(t, enableKeyEpochs)
+	cluster.AddSubmissions(cluster.GenerateSubmissions(1, 2))
+	cluster.LoseKey()
+	rotated, firstLabel := cluster.AdoptKey()
+	cluster.AddSubmissions(rotated.GenerateSubmissions(firstLabel, 3))
+	cluster.PublishThrough(firstLabel)
+	mirror := t.TempDir()
+	s.runCommand("", "mirror --to 17 --out", mirror).expectExit(0)
+	cluster.SetFaults(apitest.Faults{Intercept: apitest.DropConnection})
+	s.runCommand("", "verify --from 1 --mirror", mirror).expectExit(0, "Round 17 verified", "3 inputs")
+}

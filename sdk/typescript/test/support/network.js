@@ -149,6 +149,8 @@ async function openNetwork(t, { file, issuerKeyText }) {
     async publishRoundsUntil(lastRound) {
       while (nextRound <= lastRound) await this.publishRound();
     },
+    /** Makes the next round, and the later ones of its key, rounds with `key_lost`. */
+    loseKey: () => sendCommand({ action: "loseKey", networkId }),
     removeForgery: () => sendCommand({ action: "removeForgery", networkId }),
     /** Adds `count` submissions with random payloads to the next round, and returns their IDs. */
     addSubmissions: (count, label = nextRound) => sendCommand({ action: "addSubmissions", networkId, count, label }),

@@ -83,6 +83,8 @@ func main() {
 			}
 		case "adoptKey":
 			_, response = cluster.AdoptKey()
+		case "loseKey":
+			cluster.LoseKey()
 		case "removeForgery":
 			cluster.SetFaults(apitest.Faults{})
 		case "addSubmissions":
