@@ -168,7 +168,27 @@ Its first column left the first shuffler at 3.2 s and the last at 11.7 s. The ot
 With the changes of [slow-workers.md](slow-workers.md), what do 6,000,000 and 750,000 rows take on R4, against the first full-size pool on the same machines? What do 100,000 single requests a second take,
 and the target itself: a region lost in the burst, and a fourth operator frozen during its proof? The four machines of an auditor then verify such a round. None of these fits on one machine.
 
-The first attempt (run u, commit ce390e4d) answered none of that. These machines included an older processor, five had 25% to 43% stolen, and we gave the generators too little time: they began
+The first attempt (run u, commit ce390e4d) answered none of that. These machines had an older processor, five had 25% to 43% stolen, and we gave the generators too little time: they began
 12 s late, with a backlog. Operators then refused rows from 2,550,000 on, since their self-tests predicted over 60 s. After the round they reported 4,420,000, so the early figure was too low.
 A self-test now decodes twice and keeps the faster pass, because its 16 ms start on idle cores. Round 1 had 3,858,720 rows and eight shuffles, and took 62.9 s. Round 2 had the other 2,141,280, and took 31.1 s.
 Every receipt was published once, and its p99 was 38 s. We gave that cluster back.
+
+A cluster has one kind of processor, which we cannot choose. The runs a to k and p to t had EPYCs with `avx512_vp2intersect`. The next two clusters had the older kind, on busy hosts, and a third had no AVX-512, so we gave it back unused.
+All of these runs are of commit 508f0c47.
+
+**6,000,000 rows were refused again** (run v). The operators admitted 4,063,242, and reported a capacity of 4,380,000 to 4,580,000 afterwards, so the second pass of the self-test seems to help. The refusal was right: with the other 1,936,758
+arriving meanwhile, and four workers at 31% to 47% stolen, the round took 68.4 s with nine shuffles. Every receipt was published once.
+
+**750,000 rows against the first full-size pool** (9907aaf), alternately, each as round 1 of a fresh network:
+
+| Build | Seconds | Shuffles | Workers with 20% or more stolen | CPU seconds a worker |
+|---|---|---|---|---|
+| 508f0c47 | 16.9, 18.9, 15.4 | 9, 9, 9 | 11, 13, 8 | 47, 48, 46 |
+| 9907aaf | 17.5, 13.6, 17.6 | 8, 8, 9 | 18, 8, 11 | 45, 43, 47 |
+
+**That shows no gain.** The new build kept all nine shuffles, and its one comparable pair is within the noise. With a third of the workers slow, nearly every pool has one, so the five fastest pools are slow too, and
+nothing in [slow-workers.md](slow-workers.md) helps with that. The same load took 30 CPU seconds a worker on the newer processor.
+
+**100,000 single requests a second** (run x) on those machines: a generator that kept its schedule saw a p99 of 1.3 s, and one whose log we lost 1.6 s. Five fell 3 to 9 s behind, with 12% to 22% of their own time stolen, and saw 6 to 11.5 s.
+The eighth had 60% stolen, and a third of its submissions expired unsent or unanswered. Five of the eight busy workers had 29% to 62% stolen. All 1,916,811 receipts were published once, in rounds of 1,475,705 (34.2 s) and 441,991 rows.
+So the network was not offered the full rate.
