@@ -55,6 +55,10 @@ Each file in [bugs/](bugs) records one bug: its finder, symptom, cause, fix, cos
 | [bulk-transfer](bulk-transfer.md) | Moving files that are still being written |
 | [pool-endpoints](pool-endpoints.md) | Files of which a worker owns some extents, and transfers between pools |
 | [pool-archive](pool-archive.md) | Keeping transcripts on the workers that mixed them |
+| [second-copies](second-copies.md) | Surviving the loss of a worker's disk at every operator |
+| [buckets](buckets.md) | Moving old rounds to object storage |
+| [age](age.md) | Starting and recovering after 262,800 rounds |
+| [pool-catch-up](pool-catch-up.md) | Fetching missed rounds with all workers, and restoring by chunks |
 | [pool-downloads](pool-downloads.md) | Serving transcripts and outputs from the workers' APIs |
 | [transport](transport.md) | Connections between operators |
 | [storage](storage.md) | Keeping confirmed writes, and detecting their loss |
