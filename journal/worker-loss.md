@@ -106,3 +106,13 @@ process that keeps restarting shows no leak.
 |---|---|
 | An operator never started again, which ended the run before its final checks of catch-up and memory. | [A bug in the store](bugs/zeroed-table-stops-operator.md), now fixed |
 | Three replies took 3.09 to 3.23 s. | They fell into a round with two operators affected, while a whole test suite ran on the same cores. We count them as [the lack of CPU time](bugs/replies-over-three-seconds.md), but did not measure that. |
+
+**A second run, on 358ef9f, broke no promise, but fails on memory.** It had 68 faults in 14 minutes. All 27,954 receipts were published, no reply was late without a fault, the slowest of 44 rounds took 4.0 s, and all five operators caught up.
+
+| Peak anonymous memory in each quarter, MiB | 1 | 2 | 3 | 4 |
+|---|---|---|---|---|
+| The undamaged coordinator | 204 | 246 | 319 | 349 |
+| Its undamaged worker | 190 | 284 | 291 | 276 |
+
+The coordinator's last quarter exceeds its first half by 42%, and the test allows 25%. We took no heap profile, so a leak for each layout is not told apart from caches and memtables that are still filling.
+The next step is the full two hours, with the coordinator's heap profile in each quarter.
