@@ -104,3 +104,6 @@ An earlier pass had 49 slower plans. With four seeds each, 25 of them stayed slo
 - One plan of restarts takes 32 s in place of 22 s with every seed, because a blocked operator lacks its fifth accuser in the second epoch.
 
 The largest new differences of the last pass, in `mixing-liars`, are from 13.4 to 23.2 s and from 29.4 to 43.4 s. Both are within that family's limit of 45 s. In each, the liars are excluded in another order, and so spoil more attempts.
+
+With these changes, the seeds 0 to 13,381 passed before we stopped a run of 15,000. A search of 72 plans in nine families, with 14 steps each, missed no limit and excluded no healthy operator.
+Those plans were not compared with 0.4.0.
