@@ -1,7 +1,8 @@
 # Do the pool's optimizations leak a share or a permutation?
 
-A model that wrote none of them read the changes from 9907aaf0 to 7bd86e15 against the rules of [the pool's design](../../docs/design/pools.md).
+A model that wrote none of them read the changes from 9907aaf0 to c4047bcf against the rules of [the pool's design](../../docs/design/pools.md).
 It found no way for a peer to get a share before the gate, or to learn about a permutation. It measured no timing, and read no machine code.
+No operator shuffles without its own input set in that range, so that design is not reviewed.
 
 ## Defects
 

@@ -1,8 +1,8 @@
 # Is every test that changed after 1d17f89 as strict?
 
 This continues [the review up to 1d17f89](replaced-tests-0.5.md). A model that wrote none of the changes read, commit by commit, each hunk that removes a line from
-a test, from `internal/testing` or from `promisecheck`. So it also saw tests that were both added and changed in this range. It skipped hunks that only add lines.
-**The last commit covered is 7bd86e15.** Unless a row says "run", the verdict comes from reading. Nobody else has checked the five restorations.
+a test, from `internal/testing` or from `promisecheck`. So it also saw tests that were both added and changed in this range. It skipped hunks that only add lines, and read the changes of the mock `apitest` only after 7bd86e15.
+**The last commit covered is c4047bcf.** Unless a row says "run", the verdict comes from reading. Nobody else has checked the five restorations.
 
 ## Weaker, and restored
 
@@ -41,4 +41,12 @@ a test, from `internal/testing` or from `promisecheck`. So it also saw tests tha
 | 267b7291 | The case of full scalars went with that parameter, whose only caller passed 128 bits. Subtraction is new. |
 | 229abf6e | The test of a lost key got a peer that serves two empty lists. Its assertions are unchanged. |
 | e8d8199a, 697c50b6, 15685c71, 31d419b3, 5e798abe | Expectations follow second copies, relayed batches, one report for each round, cached ID files and redirects. |
+| e8d8199a, in detail | Each part has two copies, so the estimate's disk is twice as large, and the absence and the faults of parts hit two workers. One fault must now need no peer, which is stricter. Parts still move to a worker and to the coordinator. |
+| 697c50b6, the worker's quota | A relayed batch was refused, and now counts against the relay's quota. Both counts are exact, and the source keeps its whole quota. |
+| 31d419b3, the reader of parts | Workers now serve the input IDs, so the manifest is the file that must not open. |
+| 14736358, the speed meter | The step with no worker is gone, with the guard against a division by zero. The only caller skips a pool without capacity. |
+| 9c2cf976 | `SwapAndNegateIf` was deleted. Its three successors are checked with and without the sign. |
+| f17ec8ba | The trigger now fails only the deletion of committed rows, because a worker also deletes another's staged ranges. The test's assertions are unchanged. |
+| 870d9f59 | Stricter: a shortened ID must be `malformed_id`, and a date or a UUID must not. |
+| 95c60fee | Stricter: evidence that cannot be checked offline exits with 3 and no longer with 0. The mock closes a key's last label a round earlier, as operators do. |
 | The others | Renames, signatures, wrapped lines, the next unknown marker, and rosters as a parameter. The majority's seeds must still cover a fork. |
