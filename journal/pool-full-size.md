@@ -106,7 +106,7 @@ The others moved 100 to 650. We infer that the generators' downloads caused that
 
 **The sort's gain.** From the last slice to the sorted outputs, the five fastest operators took 2.7 to 3.5 s in run c, and 1.0 to 1.3 s in run j.
 
-## What stands in the way
+## What stood in the way
 
 1. **A pool is as slow as its slowest worker, and a chain as its slowest pool.** In runs c, d, i and j, two to four of the 36 machines lost over 20% of their time to the host.
    In run j the first four shufflers each had one. The hops after the first took them 2.6 to 3.8 s, and the other operators 0.5 to 1.2 s. The last proof ended 4.6 s after the first. The slow
@@ -192,3 +192,33 @@ nothing in [slow-workers.md](slow-workers.md) helps with that. The same load too
 **100,000 single requests a second** (run x) on those machines: a generator that kept its schedule saw a p99 of 1.3 s, and one whose log we lost 1.6 s. Five fell 3 to 9 s behind, with 12% to 22% of their own time stolen, and saw 6 to 11.5 s.
 The eighth had 60% stolen, and a third of its submissions expired unsent or unanswered. Five of the eight busy workers had 29% to 62% stolen. All 1,916,811 receipts were published once, in rounds of 1,475,705 (34.2 s) and 441,991 rows.
 So the network was not offered the full rate.
+
+**The target's failures, at 3,000,000 rows** (commit c4047bcf), on a further cluster of the older processor, which would have refused 6,000,000. Eight generators found no violation.
+
+| Run | Faults | Shuffles | Cutoff to publication | Receipt p99 by generator |
+|---|---|---|---|---|
+| y | None. Six workers had 23% to 47% stolen, and the operator with two of them was left out as slow. | 8 | 37.1 s | 0.65 to 0.74 s |
+| z | A region was cut off 30 s before the cutoff, and a fourth operator froze 14 s after it. | 6 | 44.4 s | 0.7 to 2.0 s |
+
+In run z the frozen operator had already delivered its proof, so that was not the worst moment. With five operators left, every gate counts: one worker had 39% stolen, and its operator verified at 34.1 s, against 21 to 23 s for
+the others. All five then combined the frozen operator's slice as well as their own. The slowest thousandth of receipts took 2 to 12 s.
+
+Run y shows the changes of [slow-workers.md](slow-workers.md) at work. All eight combinations began within 0.05 s of the fifth gate, against up to 4 s in run t, and ended within 3.7 s.
+
+| Phase | Half | 90% | Last | Computing | Transferring | Disk | Waiting, and for what | Stolen |
+|---|---|---|---|---|---|---|---|---|
+| Agreement | 0.29 | 0.29 | 0.29 | 7% | 0% | 0% | 93%: votes 34%, seals and the proposal 31%, batches 26% | 9% |
+| Cascade | 13.69 | 13.70 | 13.70 | 50% | 5% | 0% | 45%: stages 38%, columns 3%, a skipped operator 3% | 13% |
+| Proving | 23.04 | 23.10 | 23.12 | 67% | 8% | 0% | 25%: proofs 13%, columns 8%, files 4% | 11% |
+| Verifying | 29.22 | 38.32 | 40.61 | 69% | 1% | 0% | 30%: the gate 11%, slices 10%, signatures 7% | 11% |
+| Decrypting | 36.92 | 42.54 | 47.60 | 52% | 1% | 0% | 47%: slices 17%, publication 12%, signatures 12% | 12% |
+| Publishing | 37.01 | 42.57 | 47.70 | 0% | 0% | 1% | 99%: signatures 98% | 2% |
+
+**Without workers,** on an idle 32-core machine with AVX2, 60,000 rows took 8.47, 8.65, 8.05, 8.01 and 8.42 s (commit 5faf3482), against 9.80, 8.73, 8.10, 7.96 and 8.21 s for 0.4.0, alternately. That is a tie.
+
+## What stands in the way now
+
+1. **The slowest worker of the fifth-fastest pool.** With one machine in four slowed by its host, most pools have one. Only moving work inside a pool during the round can help with that.
+2. **Arithmetic.** It takes 103 to 110 µs a row ([pool-cpu.md](pool-cpu.md)), or 20 s on 32 of the newer cores, and only the shares and some decoding can overlap the cascade.
+3. **The first column's way around the ring,** 8.5 s in run t, during which most machines have nothing to do. Each hop must hold a whole column before it sends any of it.
+4. **No round of 6,000,000 has run since the last changes,** because the last five clusters had slower processors.

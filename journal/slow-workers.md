@@ -37,8 +37,8 @@ The five fastest operators make nine shares each either way, so a larger fixed n
 | Seen | Change | Its own gain |
 |---|---|---|
 | A column's exchange took 0.3 to 0.45 s and its write 0.1 to 0.35 s, in turn. | They are two stages of the pipeline. | At 6,000,000 rows the first shuffler's columns left 0.40 s apart, against 0.51 s on other hosts before. None at 750,000: see below. |
-| A fast worker idled for 3 s during its proof, while the exchange of column B shared the link with eight downloads, and for 2 s before its gate. Extra shares then took 4 s after the fifth gate. | Shares are prepared on the cores that proving and verifying leave. An interrupted preparation keeps its segments. | |
-| A slow shuffler received 190 MB/s of other files while it still had three columns to shuffle. | Those downloads wait for the end of its shuffle, and not of its input. | |
+| A fast worker idled for 3 s during its proof, while the exchange of column B shared the link with eight downloads, and for 2 s before its gate. Extra shares then took 4 s after the fifth gate. | Shares are prepared on the cores that proving and verifying leave. An interrupted preparation keeps its segments. | Combinations began within 0.05 s of the fifth gate in one round of 3,000,000, against up to 4 s. |
+| A slow shuffler received 190 MB/s of other files while it still had three columns to shuffle. | Those downloads wait for the end of its shuffle, and not of its input. | Not measured by itself |
 
 **TCP was not the cause of slow hops.** Sixteen rounds of 750,000 rows ran on one network, with the variant changing each round. Seconds from cutoff to publication:
 
@@ -55,3 +55,9 @@ The stolen time explains more: the four rounds whose worst worker lost at most 1
 
 **Moving verification to a faster worker** would send 96 bytes a row for 2.7 µs of work. On these machines the sender pays about 0.7 µs for that, and the link is needed for proofs
 at the same time. We estimate 2 s of 45, for a second path through the verifier. Not built.
+
+## Open
+
+- A backlog is judged on each worker alone. A predecessor that feeds one worker and starves another keeps the first one's verifying and background loops at one thread each, until it is replaced as a source. Its cost to a round is not measured.
+- Without the exemption, a simulated round of 60,000 with one operator at half speed takes 3.6 s in place of 3.1 s.
+- Together, these changes gave [no measurable gain](pool-full-size.md#the-seventh-question) at 750,000 rows on hosts where a third of the workers were slow.

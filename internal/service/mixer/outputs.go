@@ -101,12 +101,12 @@ func (t rangeTask) preallocateFile(_ context.Context, version fileVersion) (pool
 func (t rangeTask) sortOutputs(ctx context.Context, request sortRequest) (protocol.Hash, error) {
 	var runs []*outputsort.Run
 	for i, version := range request.Plaintexts {
-		routed := t.openFile(version).routedRun.Swap(nil)
-		if routed == nil || routed.job != request.RouteJobs[i] {
+		routed, isRouted := t.openFile(version).routedRuns.LoadAndDelete(request.RouteJobs[i])
+		if !isRouted {
 			return protocol.Hash{}, fmt.Errorf("the payloads of %s are not routed", DescribeFile(version.Name))
 		}
-		runs = append(runs, routed.Run)
-		defer t.goroutines.Go(routed.Discard)
+		runs = append(runs, routed.(*outputsort.Run))
+		defer t.goroutines.Go(runs[i].Discard)
 	}
 	output := t.openFile(request.Output)
 	output.preallocation.end()

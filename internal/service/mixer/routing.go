@@ -135,12 +135,6 @@ func (t rangeTask) samplePayloads(ctx context.Context, request sampleRequest) ([
 	return sample, file.extractPayloads(ctx, len(sample), func(index int) *protocol.Payload { return &sample[index] })
 }
 
-// routedRun is a run with the job that has routed it. The ranges must all sort the runs of one job.
-type routedRun struct {
-	*outputsort.Run
-	job pool.JobID
-}
-
 func (t rangeTask) routePayloads(ctx context.Context, request routeRequest) (pool.Empty, error) {
 	ctx = t.withLowPriority(ctx, verifierNiceness)
 	file := t.openFile(request.Plaintexts)
@@ -153,6 +147,6 @@ func (t rangeTask) routePayloads(ctx context.Context, request routeRequest) (poo
 		run.Discard()
 		return pool.Empty{}, err
 	}
-	file.routedRun.Store(&routedRun{run, t.job})
+	file.routedRuns.Store(t.job, run)
 	return pool.Empty{}, nil
 }

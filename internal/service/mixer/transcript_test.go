@@ -33,6 +33,21 @@ func TestTranscriptKeepsDroppedFile(t *testing.T) {
 	}
 }
 
+// The cascade starts a new sort before it cancels the one that had a malicious combiner's plaintexts.
+func TestConcurrentSortsKeepTheirOwnRouting(t *testing.T) {
+	const sortCount = 8
+	f := newFixture(t)
+	plaintexts := f.putFile(job.PlaintextFile, 1, make([]byte, rowCount*decrypt.PlaintextRowSize))
+	for range 20 {
+		for range sortCount {
+			f.mixer.Start(job.SortOutputs{Task: f.newTask(), Plaintexts: []job.File{plaintexts}})
+		}
+		for range sortCount {
+			expectResult[job.Done](f)
+		}
+	}
+}
+
 func TestFailedSortLeavesNoFile(t *testing.T) {
 	f := newFixture(t)
 	content := make([]byte, rowCount*decrypt.PlaintextRowSize)

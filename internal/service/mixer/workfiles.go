@@ -39,8 +39,9 @@ type workFile struct {
 
 	preparedShares map[roundrecord.Slice]*preparedShare // Of the last list. Worker.mutex guards the map.
 	inputSum       atomic.Pointer[shuffle.InputSum]     // Of the input list.
-	routedRun      atomic.Pointer[routedRun]            // Of a slice's plaintexts.
 	preallocation  preallocation                        // Of the outputs.
+	// routedRuns has the *outputsort.Run of a slice's plaintexts for each pool.JobID, since two sorts can overlap.
+	routedRuns sync.Map
 }
 
 // openFile returns nil for the zero version. Tasks arrive in any order, so the file may have been dropped.
@@ -143,7 +144,7 @@ func (t rangeTask) dropFile(_ context.Context, request dropRequest) (pool.Empty,
 		t.removeFile(file)
 	}
 	file.releaseColumns()
-	file.routedRun.Store(nil)
+	file.routedRuns.Clear()
 	t.discardPreparedShares(file)
 	return pool.Empty{}, nil
 }
