@@ -81,7 +81,7 @@ type Client struct {
 
 	tracker     *handover.Tracker
 	view        *netview.View
-	roster      *failover.Roster
+	rosters     *failover.Rosters
 	reader      *published.Reader
 	searcher    *search.Searcher
 	transcripts *transcript.Fetcher
@@ -131,11 +131,11 @@ func addClient(clients *sync.Map, tracker *handover.Tracker, options Options) *C
 		options:     options,
 		tracker:     tracker,
 		view:        tracker.View,
-		roster:      tracker.Roster,
+		rosters:     tracker.Rosters,
 		reader:      published.NewReader(tracker),
 		searcher:    search.New(tracker),
 		transcripts: transcript.NewFetcher(tracker, options.VerifierPool),
-		submitter:   newSubmitter(tracker.View, tracker.Roster),
+		submitter:   &submitter{tracker: tracker},
 		clients:     clients,
 	})
 	return stored.(*Client)

@@ -69,5 +69,5 @@ func CheckHeadersEqual(first, second protocol.SignedHeader) error {
 // IsPruned reports whether err is a refusal with wire.CodePruned that a retry cannot change. One
 // from fewer operators than a quorum can be false, and the others that failed may hold the data.
 func (c *Client) IsPruned(err error) bool {
-	return c.roster.IsPruned(err)
+	return c.rosters.IsPruned(err)
 }

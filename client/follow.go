@@ -120,9 +120,7 @@ func (c *Client) receiveRound(ctx context.Context, number uint64, prefetch prefe
 		return nil, err
 	}
 	if c.Configuration().Hash(number) != round.Configuration {
-		_, err = failover.AskAny(ctx, c.roster, c.roster.PlanQuery(), func(ctx context.Context, endpoint *Endpoint) (uint64, error) {
-			return endpoint.FetchConfiguration(ctx, &round.Header)
-		})
+		err = c.tracker.FetchConfiguration(ctx, round.Header)
 	}
 	return round, err
 }
@@ -160,7 +158,7 @@ func (c *Client) RetryDuringOutage(ctx context.Context, request func() error) er
 			return retry.MarkPermanent(err)
 		}
 		hasFailed = true
-		c.roster.ReportRetry(err)
+		c.rosters.ReportRetry(err)
 		return err
 	})
 }

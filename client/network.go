@@ -13,10 +13,10 @@ import (
 // without failover, for monitors and load generators. A refusal is returned as a *wire.Problem.
 type Endpoint = apiclient.Endpoint
 
-// GetOperator returns the endpoint of the operator with the roster index, or nil
+// GetOperator returns the endpoint of the operator with that index in GetRoster, or nil
 // if there is none.
 func (c *Client) GetOperator(index int) *Endpoint {
-	return c.roster.GetEndpoint(index)
+	return c.rosters.GetActive().GetEndpoint(index)
 }
 
 // GetOpenRound returns the label for a submission that is encrypted now. It sends

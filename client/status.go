@@ -28,17 +28,18 @@ type OperatorStatus struct {
 func (c *Client) GetStatus(ctx context.Context) []OperatorStatus {
 	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
 	defer cancel()
-	statuses := make([]OperatorStatus, len(c.roster.Endpoints))
+	endpoints := c.rosters.GetActive().Endpoints
+	statuses := make([]OperatorStatus, len(endpoints))
 	var group sync.WaitGroup
-	for i, operator := range c.Configuration().Settings(c.GetOpenRound()).Operators {
+	for i, endpoint := range endpoints {
 		group.Go(func() {
 			start := time.Now()
-			status, err := c.roster.Endpoints[i].GetStatus(ctx)
+			status, err := endpoint.GetStatus(ctx)
 			// Package time parses some values that it refuses to print.
 			if _, encodingErr := json.Marshal(status); encodingErr != nil {
 				status, err = nil, fetch.NewInvalidResponseError("%w", encodingErr)
 			}
-			statuses[i] = OperatorStatus{Operator: operator, Status: status, Err: err, RoundTrip: time.Since(start)}
+			statuses[i] = OperatorStatus{Operator: endpoint.GetOperator(), Status: status, Err: err, RoundTrip: time.Since(start)}
 			if err == nil {
 				statuses[i].ClockOffset = status.Time.Sub(start.Add(statuses[i].RoundTrip / 2))
 			}

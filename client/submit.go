@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"fmt"
 	"slices"
 
 	"petrel.example/petrel/protocol"
@@ -10,12 +11,15 @@ import (
 // Submit sends a signed submission until an operator returns a valid receipt.
 // Its error is a *RequestError, after which the submission can still be published.
 func (c *Client) Submit(ctx context.Context, submission *protocol.Submission) (*protocol.Receipt, error) {
-	return c.SubmitVia(ctx, c.roster.RankedEndpoints[0].Index, submission)
+	return c.submitter.submitVia(ctx, 0, submission)
 }
 
-// SubmitVia is like Submit, but starts at the operator with the roster index
+// SubmitVia is like Submit, but starts at the operator with the index
 // entry, unless that operator has just failed.
 func (c *Client) SubmitVia(ctx context.Context, entry int, submission *protocol.Submission) (*protocol.Receipt, error) {
+	if c.GetOperator(entry) == nil {
+		return nil, fmt.Errorf("entry %d: %w", entry, protocol.ErrUnknownOperator)
+	}
 	return c.submitter.submitVia(ctx, entry, submission)
 }
 

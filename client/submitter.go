@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -14,7 +13,7 @@ import (
 
 	"petrel.example/petrel/client/wire"
 	"petrel.example/petrel/internal/failover"
-	"petrel.example/petrel/internal/netview"
+	"petrel.example/petrel/internal/handover"
 	"petrel.example/petrel/internal/roundrecord"
 	"petrel.example/petrel/protocol"
 )
@@ -32,40 +31,40 @@ const (
 
 // submitter sends submissions, and adapts its hedging to the times to a receipt. It is safe for concurrent use.
 type submitter struct {
-	view   *netview.View
-	roster *failover.Roster
+	tracker *handover.Tracker
 
 	hedgeCredit                 failover.HedgeCredit
 	singleLatency, batchLatency failover.LatencyAverage
-	receiptLatencies            []failover.LatencyHistory // In roster order.
+	receiptLatencies            failover.EndpointMap[failover.LatencyHistory]
 }
 
-func newSubmitter(view *netview.View, roster *failover.Roster) *submitter {
-	return &submitter{view: view, roster: roster,
-		receiptLatencies: make([]failover.LatencyHistory, len(roster.Endpoints))}
-}
-
+// submitVia starts at the most preferred operator if the roster has no index entry.
 func (s *submitter) submitVia(
 	ctx context.Context, entry int, submission *protocol.Submission,
 ) (*protocol.Receipt, error) {
-	first := s.roster.GetEndpoint(entry)
-	if first == nil {
-		return nil, fmt.Errorf("entry %d: %w", entry, protocol.ErrUnknownOperator)
-	}
+	return handover.AskSigners(ctx, s.tracker, submission.Label(),
+		func(ctx context.Context, roster *failover.Roster) (*protocol.Receipt, error) {
+			return s.submitToRoster(ctx, roster, cmp.Or(roster.GetEndpoint(entry), roster.RankedEndpoints[0]), submission)
+		})
+}
+
+func (s *submitter) submitToRoster(
+	ctx context.Context, roster *failover.Roster, first *Endpoint, submission *protocol.Submission,
+) (*protocol.Receipt, error) {
 	plan := failover.Plan{
-		Endpoints:  failover.MoveToFront(s.roster.RankedEndpoints, first),
-		HedgeDelay: s.singleLatency.GetHedgeDelay(s.roster.HedgeDelay),
+		Endpoints:  failover.MoveToFront(roster.RankedEndpoints, first),
+		HedgeDelay: s.singleLatency.GetHedgeDelay(roster.HedgeDelay),
 		GetEntryDelay: func(entry *Endpoint) time.Duration {
-			return s.receiptLatencies[entry.Index-1].GetHedgeDelay(s.roster.HedgeDelay / 2)
+			return s.receiptLatencies.Get(entry).GetHedgeDelay(roster.HedgeDelay / 2)
 		},
 		Credit: &s.hedgeCredit,
 	}
-	return failover.AskAny(ctx, s.roster, plan, func(ctx context.Context, endpoint *Endpoint) (*protocol.Receipt, error) {
+	return failover.AskAny(ctx, roster, plan, func(ctx context.Context, endpoint *Endpoint) (*protocol.Receipt, error) {
 		start := time.Now()
 		receipt, err := endpoint.Submit(ctx, submission)
 		if err == nil {
 			s.singleLatency.AddSample(time.Since(start))
-			s.receiptLatencies[endpoint.Index-1].AddSample(time.Since(start))
+			s.receiptLatencies.Get(endpoint).AddSample(time.Since(start))
 			s.hedgeCredit.AddReceipt()
 		}
 		return receipt, err
@@ -77,30 +76,26 @@ func (s *submitter) submitVia(
 func (s *submitter) submitBatches(
 	ctx context.Context, submissions []*protocol.Submission, handleBatch func([]Result),
 ) []Result {
-	results := make([]Result, len(submissions))
-	for i, id := range roundrecord.ComputeIDs(s.view.Network().ID, submissions) {
+	view, results := s.tracker.View, make([]Result, len(submissions))
+	for i, id := range roundrecord.ComputeIDs(view.Network().ID, submissions) {
 		results[i].ID = id
 	}
 	// Once a batch has timed out, those not yet started fail with its error, so
 	// that the timeouts of a long input do not add up.
 	group, timeoutContext := errgroup.WithContext(context.Background())
-	minRoundSize := max(s.view.Configuration().Settings(s.view.GetOpenRound()).MinRoundSize,
-		s.view.Configuration().LatestSettings().MinRoundSize)
-	window := newBatchWindow(minRoundSize, maxBatchesPerEntry*s.roster.PreferredCount)
-	for start := 0; start < len(submissions); start += batchSize {
-		end := min(start+batchSize, len(submissions))
+	minRoundSize := max(view.Configuration().Settings(view.GetOpenRound()).MinRoundSize,
+		view.Configuration().LatestSettings().MinRoundSize)
+	window := newBatchWindow(minRoundSize, maxBatchesPerEntry*s.tracker.Rosters.GetOpen().PreferredCount)
+	for start, end := 0, 0; start < len(submissions); start = end {
+		end = start + s.measureBatch(submissions[start:])
 		batch := &pendingBatch{window: window, latency: &s.batchLatency, submissions: submissions[start:end],
 			results: results[start:end], refusals: map[refusalKey]*wire.Problem{}}
-		releaseSlot := window.acquireSlot()
+		releaseSlot, batchIndex := window.acquireSlot(), start/batchSize
 		group.Go(func() error {
 			defer releaseSlot()
 			err := context.Cause(timeoutContext)
 			if err == nil {
-				endpoints := failover.MoveToFront(s.roster.RankedEndpoints,
-					s.roster.RankedEndpoints[start/batchSize%s.roster.PreferredCount])
-				hedgeDelay := s.batchLatency.GetHedgeDelay(batchHedgeFactor * s.roster.HedgeDelay * time.Duration(end-start) / batchSize)
-				_, err = failover.AskAny(ctx, s.roster, batch.planUpload(endpoints, s.roster.HedgeDelay+hedgeDelay),
-					batch.sendRemainder)
+				err = s.sendBatch(ctx, batch, batchIndex)
 			}
 			requestError, hasFailed := errors.AsType[*RequestError](err)
 			if hasFailed {
@@ -116,6 +111,33 @@ func (s *submitter) submitBatches(
 	}
 	group.Wait() // Its error is in the results.
 	return results
+}
+
+// measureBatch returns the number of leading submissions that form one batch. They have one roster.
+func (s *submitter) measureBatch(submissions []*protocol.Submission) int {
+	submissions = submissions[:min(len(submissions), batchSize)]
+	view, label := s.tracker.View, submissions[0].Label()
+	count := slices.IndexFunc(submissions, func(other *protocol.Submission) bool {
+		return other.Label() != label && view.FindRoster(other.Label()).ID != view.FindRoster(label).ID
+	})
+	if count < 0 {
+		return len(submissions)
+	}
+	return count
+}
+
+// sendBatch starts at the preferred entry that batchIndex selects.
+func (s *submitter) sendBatch(ctx context.Context, batch *pendingBatch, batchIndex int) error {
+	size := time.Duration(len(batch.submissions))
+	_, err := handover.AskSigners(ctx, s.tracker, batch.submissions[0].Label(),
+		func(ctx context.Context, roster *failover.Roster) (struct{}, error) {
+			clear(batch.refusals) // Those of an earlier roster have other indexes.
+			first := roster.RankedEndpoints[batchIndex%roster.PreferredCount]
+			hedgeDelay := s.batchLatency.GetHedgeDelay(batchHedgeFactor * roster.HedgeDelay * size / batchSize)
+			plan := batch.planUpload(failover.MoveToFront(roster.RankedEndpoints, first), roster.HedgeDelay+hedgeDelay)
+			return failover.AskAny(ctx, roster, plan, batch.sendRemainder)
+		})
+	return err
 }
 
 // pendingBatch collects the receipts of one batch from concurrent attempts.

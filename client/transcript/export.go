@@ -16,6 +16,7 @@ import (
 
 	"petrel.example/petrel/client/internal/published"
 	"petrel.example/petrel/internal/download"
+	"petrel.example/petrel/internal/failover"
 	"petrel.example/petrel/internal/fetch"
 	"petrel.example/petrel/internal/platform/extent"
 	"petrel.example/petrel/internal/roundrecord"
@@ -31,7 +32,7 @@ const (
 
 // ExportOptions tunes the download of a transcript. The zero value is ready to use.
 type ExportOptions struct {
-	// Operator selects the transcript of one operator by roster index; 0 takes any.
+	// Operator selects the transcript of one operator by its index in the round's roster; 0 takes any.
 	// Transcripts of a round can differ between operators, but its header cannot.
 	Operator int
 	// OnProgress, if set, is called concurrently with the size of each finished
@@ -104,8 +105,10 @@ type export struct {
 	isOfferUnconfirmed bool
 	// expectedHeader, if set, is the header that a verified transcript must have.
 	expectedHeader *protocol.Header
-	meter          *download.LinkMeter // Set for a download from the operators.
-	httpClient     *http.Client        // Set for a download from one URL.
+	// roster and meter are set for a download from the operators.
+	roster     *failover.Roster
+	meter      *download.LinkMeter
+	httpClient *http.Client // Set for a download from one URL.
 
 	manifest protocol.Manifest // Of the saved transcript.
 	report   *verify.Report    // Set if it was verified.

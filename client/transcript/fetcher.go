@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"petrel.example/petrel/client/internal/published"
-	"petrel.example/petrel/internal/apiclient"
 	"petrel.example/petrel/internal/failover"
 	"petrel.example/petrel/internal/handover"
 	"petrel.example/petrel/internal/netview"
@@ -22,12 +21,12 @@ type Fetcher struct {
 	httpClient *http.Client
 	tracker    *handover.Tracker
 	view       *netview.View
-	roster     *failover.Roster
+	rosters    *failover.Rosters
 	mirror     *handover.Mirror
 	reader     *published.Reader
 	pool       *Pool // Of client.Options.
 
-	holderStates []holderState // In roster order.
+	holderStates failover.EndpointMap[holderState]
 }
 
 // holderState limits the waits for an operator that may hold the last copy of a pruned round.
@@ -42,18 +41,13 @@ type holderState struct {
 // NewFetcher is for package client. Programs call Client.Transcripts.
 func NewFetcher(t *handover.Tracker, pool *Pool) *Fetcher {
 	return &Fetcher{
-		network:      t.View.Network(),
-		httpClient:   t.HTTPClient,
-		tracker:      t,
-		view:         t.View,
-		roster:       t.Roster,
-		mirror:       t.Mirror,
-		reader:       published.NewReader(t),
-		pool:         pool,
-		holderStates: make([]holderState, len(t.Roster.Endpoints)),
+		network:    t.View.Network(),
+		httpClient: t.HTTPClient,
+		tracker:    t,
+		view:       t.View,
+		rosters:    t.Rosters,
+		mirror:     t.Mirror,
+		reader:     published.NewReader(t),
+		pool:       pool,
 	}
-}
-
-func (f *Fetcher) getHolderState(endpoint *apiclient.Endpoint) *holderState {
-	return &f.holderStates[endpoint.Index-1]
 }

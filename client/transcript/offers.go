@@ -16,6 +16,7 @@ import (
 	"petrel.example/petrel/internal/download"
 	"petrel.example/petrel/internal/failover"
 	"petrel.example/petrel/internal/fetch"
+	"petrel.example/petrel/internal/handover"
 	"petrel.example/petrel/protocol"
 )
 
@@ -44,7 +45,7 @@ var (
 type offer = failover.Answer[protocol.Manifest]
 
 func (f *Fetcher) getTranscriptTimeout(header protocol.Header) time.Duration {
-	return offerTimeoutFactor*f.roster.HedgeDelay + time.Duration(header.InputCount)*offerTimeoutPerInput
+	return offerTimeoutFactor*f.rosters.HedgeDelay + time.Duration(header.InputCount)*offerTimeoutPerInput
 }
 
 // getTimeout returns nil if there is no other offer to change to.
@@ -69,18 +70,18 @@ func (e *export) fetchOffers(ctx context.Context, header protocol.Header, enough
 	fetchOffer := func(ctx context.Context, endpoint *apiclient.Endpoint) (protocol.Manifest, error) {
 		ctx, cancel := context.WithCancelCause(ctx)
 		defer cancel(nil)
-		holder := f.getHolderState(endpoint)
+		holder := f.holderStates.Get(endpoint)
 		defer context.AfterFunc(pruned, func() {
 			gracePeriod := failover.QuorumGracePeriod
 			// A distant operator is unhealthy after any request to all.
-			if f.roster.GetHealth(endpoint).IsHealthy() || !holder.hasExhaustedRetries.Load() ||
+			if e.roster.GetHealth(endpoint).IsHealthy() || !holder.hasExhaustedRetries.Load() ||
 				!fetch.IsInFuture(holder.shortGraceUntil.Load()) {
 				gracePeriod = failover.FirstAnswerGracePeriod
 			}
 			if fetch.Sleep(ctx, gracePeriod) == nil {
 				holder.hasExhaustedRetries.Store(true)
 				if gracePeriod == failover.FirstAnswerGracePeriod {
-					holder.shortGraceUntil.Store(new(time.Now().Add(min(maxShortGraceDuration, f.roster.RetryTimeout))))
+					holder.shortGraceUntil.Store(new(time.Now().Add(min(maxShortGraceDuration, e.roster.RetryTimeout))))
 				}
 			}
 			cancel(fetch.ErrStalled)
@@ -92,7 +93,7 @@ func (e *export) fetchOffers(ctx context.Context, header protocol.Header, enough
 		}
 		if err == nil && transcriptHeader != header {
 			err = published.ErrOtherHeader
-		} else if fetch.GetProblemCode(err) == wire.CodePruned && prunedCount.Add(1) == int64(f.network.Quorum()) {
+		} else if fetch.GetProblemCode(err) == wire.CodePruned && prunedCount.Add(1) == int64(e.roster.Quorum) {
 			markPruned()
 			if e.options.OnPruned != nil {
 				e.options.OnPruned()
@@ -101,17 +102,17 @@ func (e *export) fetchOffers(ctx context.Context, header protocol.Header, enough
 		return manifest, err
 	}
 	if operator == 0 {
-		offers, err := failover.AskSome(ctx, f.roster, enoughCount, fetchOffer)
-		if f.roster.IsPruned(err) {
-			return f.retryBusyOperators(ctx, err, fetchOffer)
+		offers, err := failover.AskSome(ctx, e.roster, enoughCount, fetchOffer)
+		if f.rosters.IsPruned(err) {
+			return e.retryBusyOperators(ctx, err, fetchOffer)
 		}
 		return offers, err
 	}
-	endpoint := f.roster.GetEndpoint(operator)
+	endpoint := e.roster.GetEndpoint(operator)
 	if endpoint == nil {
 		return nil, fmt.Errorf("operator %d: %w", operator, protocol.ErrUnknownOperator)
 	}
-	manifest, err := failover.AskAny(ctx, f.roster, f.roster.PlanDownload([]*apiclient.Endpoint{endpoint}, 0),
+	manifest, err := failover.AskAny(ctx, e.roster, e.roster.PlanDownload([]*apiclient.Endpoint{endpoint}, 0),
 		fetchOffer)
 	if problem, isProblem := errors.AsType[*wire.Problem](err); isProblem && problem.Code == wire.CodePruned {
 		// As a *RequestError, it would need a quorum to be final.
@@ -122,18 +123,19 @@ func (e *export) fetchOffers(ctx context.Context, header protocol.Header, enough
 
 // retryBusyOperators asks the operators again that sent a retry hint while a quorum answered with prunedErr,
 // a *RequestError. One of them can hold the last copy. It returns prunedErr if none makes an offer.
-func (f *Fetcher) retryBusyOperators(
+func (e *export) retryBusyOperators(
 	ctx context.Context, prunedErr error, fetchOffer failover.AttemptFunc[protocol.Manifest],
 ) ([]offer, error) {
+	f := e.fetcher
 	failed, _ := errors.AsType[*failover.RequestError](prunedErr)
-	plan := f.roster.PlanDownload(nil, 0)
-	plan.RetryTimeout = min(failover.FirstAnswerGracePeriod, f.roster.RetryTimeout)
+	plan := e.roster.PlanDownload(nil, 0)
+	plan.RetryTimeout = min(failover.FirstAnswerGracePeriod, e.roster.RetryTimeout)
 	for _, failure := range failed.Failures {
-		code, endpoint := fetch.GetProblemCode(failure.Err), f.roster.GetEndpoint(failure.Operator)
-		if code.IsRetryable() && !f.getHolderState(endpoint).hasExhaustedRetries.Load() {
+		code, endpoint := fetch.GetProblemCode(failure.Err), e.roster.GetEndpoint(failure.Operator)
+		if code.IsRetryable() && !f.holderStates.Get(endpoint).hasExhaustedRetries.Load() {
 			plan.Endpoints = append(plan.Endpoints, endpoint)
 			if code != wire.CodeRecovering { // The proxy of a stopped operator sends that code.
-				plan.RetryTimeout = f.roster.RetryTimeout
+				plan.RetryTimeout = e.roster.RetryTimeout
 			}
 		}
 	}
@@ -141,7 +143,7 @@ func (f *Fetcher) retryBusyOperators(
 		return nil, prunedErr
 	}
 	start := time.Now()
-	first, err := failover.AskAny(ctx, f.roster, plan,
+	first, err := failover.AskAny(ctx, e.roster, plan,
 		func(ctx context.Context, endpoint *apiclient.Endpoint) (offer, error) {
 			manifest, err := fetchOffer(ctx, endpoint)
 			return offer{Endpoint: endpoint, Value: manifest}, err
@@ -150,7 +152,7 @@ func (f *Fetcher) retryBusyOperators(
 	if failed, isRequestError := errors.AsType[*failover.RequestError](err); isRequestError &&
 		time.Since(start) > plan.RetryTimeout/2 {
 		for _, failure := range failed.Failures {
-			holder := f.getHolderState(f.roster.GetEndpoint(failure.Operator))
+			holder := f.holderStates.Get(e.roster.GetEndpoint(failure.Operator))
 			holder.hasExhaustedRetries.Store(fetch.GetProblemCode(failure.Err) != wire.CodePruned)
 		}
 	}
@@ -172,11 +174,11 @@ func (e *export) saveFromOperators(ctx context.Context, header protocol.Header) 
 		isDamaged := errors.Is(failure.Err, fetch.ErrDamagedFile) || errors.Is(failure.Err, errBadManifest)
 		return !isDamaged && (e.options.Operator == 0 || !errors.Is(failure.Err, fetch.ErrInvalidResponse))
 	})
-	if len(damaged) == 0 || (e.options.Operator == 0 && len(damaged) < e.fetcher.network.Quorum()) {
+	if len(damaged) == 0 || (e.options.Operator == 0 && len(damaged) < failed.GetRoster().Quorum) {
 		return err
 	}
 	transcript, verdict := e.fetcher.verifyLocation(ctx, e.fetcher.httpClient,
-		e.fetcher.roster.GetEndpoint(damaged[0].Operator).FormatTranscriptURL(header.Round), &header, ExportOptions{})
+		failed.GetRoster().GetEndpoint(damaged[0].Operator).FormatTranscriptURL(header.Round), &header, ExportOptions{})
 	if verdict == nil {
 		transcript.Close()
 	}
@@ -196,18 +198,35 @@ func (e *export) saveFromOperators(ctx context.Context, header protocol.Header) 
 // An operator can offer files that no other holds and send them slowly, so each download has
 // a timeout. It doubles with each pass, for a slow link to fewer operators than a quorum.
 func (e *export) saveAnyOffer(ctx context.Context, header protocol.Header) error {
-	f := e.fetcher
-	e.expectedHeader, e.meter = &header, download.NewLinkMeter(f.network.Quorum())
+	askRosters := handover.AskHolders[struct{}]
+	if e.options.Operator != 0 {
+		askRosters = handover.AskSigners
+	}
+	_, err := askRosters(ctx, e.fetcher.tracker, header.Round,
+		func(ctx context.Context, roster *failover.Roster) (struct{}, error) {
+			e.selectRoster(roster, header)
+			return struct{}{}, e.saveRosterOffer(ctx, header)
+		})
+	return err
+}
+
+// selectRoster directs the next requests for the transcript of header to roster.
+func (e *export) selectRoster(roster *failover.Roster, header protocol.Header) {
+	e.roster, e.expectedHeader, e.meter = roster, &header, download.NewLinkMeter(roster.Quorum)
+}
+
+// saveRosterOffer is saveAnyOffer for the operators of e.roster.
+func (e *export) saveRosterOffer(ctx context.Context, header protocol.Header) error {
 	firstManifest, firstErr := e.saveFirstOffer(ctx, header)
 	if firstErr == nil || firstManifest.Round == 0 || ctx.Err() != nil || fetch.IsFatalLocalFailure(firstErr) {
 		return firstErr
 	}
 	for doublingCount := 0; ; doublingCount++ {
-		offers, err := e.fetchOffers(ctx, header, len(f.roster.Endpoints))
+		offers, err := e.fetchOffers(ctx, header, len(e.roster.Endpoints))
 		if err != nil {
 			return err
 		}
-		err = f.tryOffers(ctx, offers, func(manifest protocol.Manifest) error {
+		err = e.tryOffers(ctx, offers, func(manifest protocol.Manifest) error {
 			err := firstErr
 			if !isSameTranscript(manifest, firstManifest) || !published.IsRejection(err) || isDownloadFailure(err) {
 				err = e.saveWholeFiles(ctx, offers, manifest, doublingCount)
@@ -223,15 +242,15 @@ func (e *export) saveAnyOffer(ctx context.Context, header protocol.Header) error
 
 // saveFirstOffer returns the manifest that it tried, which is zero if no operator offered one.
 func (e *export) saveFirstOffer(ctx context.Context, header protocol.Header) (protocol.Manifest, error) {
-	f, offerCount := e.fetcher, 1
+	offerCount := 1
 	if !e.shouldVerify { // A transcript that a quorum holds needs no verification.
-		offerCount = len(f.roster.Endpoints)
+		offerCount = len(e.roster.Endpoints)
 	}
 	offers, err := e.fetchOffers(ctx, header, offerCount)
 	if err != nil {
 		return protocol.Manifest{}, err
 	}
-	first := f.sortOffers(offers)[0]
+	first := e.sortOffers(offers)[0]
 	var comparison sync.WaitGroup
 	defer comparison.Wait()
 	ctx, cancel := context.WithCancelCause(ctx)
@@ -239,8 +258,8 @@ func (e *export) saveFirstOffer(ctx context.Context, header protocol.Header) (pr
 	if e.options.Operator == 0 && e.shouldVerify {
 		comparison.Go(func() { cancelOnError(cancel, e.checkOfferIsShared(ctx, header, first.Value)) })
 	}
-	servers := origin{Operator: first.Endpoint.Index, IsOnlyOperator: e.options.Operator != 0}
-	for _, endpoint := range f.roster.Endpoints {
+	servers := origin{Quorum: e.roster.Quorum, Operator: first.Endpoint.Index, IsOnlyOperator: e.options.Operator != 0}
+	for _, endpoint := range e.roster.Endpoints {
 		servers.URLs = append(servers.URLs, endpoint.FormatTranscriptURL(header.Round))
 	}
 	return first.Value, e.saveOffer(ctx, offers, first.Value, e.newPieceTransfer(servers, e.getTimeout(0)))
@@ -254,17 +273,16 @@ func (e *export) saveOffer(ctx context.Context, offers []offer, manifest protoco
 	equalOffers := slices.DeleteFunc(slices.Clone(offers), func(other offer) bool {
 		return !isSameTranscript(other.Value, manifest)
 	})
-	e.isOfferUnconfirmed = e.options.Operator == 0 && len(equalOffers) < e.fetcher.network.Quorum()
+	e.isOfferUnconfirmed = e.options.Operator == 0 && len(equalOffers) < e.roster.Quorum
 	return e.saveTranscriptWithPool(ctx, manifest, method)
 }
 
 // checkOfferIsShared returns errRareOffer if much more of manifest depends on a minority
 // of the operators than of another offer.
 func (e *export) checkOfferIsShared(ctx context.Context, header protocol.Header, manifest protocol.Manifest) error {
-	f := e.fetcher
-	offers, _ := e.fetchOffers(ctx, header, len(f.roster.Endpoints)) // Without other offers, manifest is the best.
+	offers, _ := e.fetchOffers(ctx, header, len(e.roster.Endpoints)) // Without other offers, manifest is the best.
 	for _, other := range offers {
-		if f.sumUnsharedSizes(offers, manifest) > 2*f.sumUnsharedSizes(offers, other.Value)+maxToleratedUnsharedSize {
+		if e.sumUnsharedSizes(offers, manifest) > 2*e.sumUnsharedSizes(offers, other.Value)+maxToleratedUnsharedSize {
 			return errRareOffer
 		}
 	}
@@ -284,9 +302,9 @@ func (e *export) saveWholeFiles(
 // file's index in the manifest selects the first one, which spreads the load.
 func (e *export) saveFromHolder(ctx context.Context, offers []offer, index int, entry protocol.ManifestEntry) error {
 	holders := listHolders(offers, entry)
-	plan := e.fetcher.roster.PlanDownload(failover.MoveToFront(holders, holders[index%len(holders)]), entry.Size)
+	plan := e.roster.PlanDownload(failover.MoveToFront(holders, holders[index%len(holders)]), entry.Size)
 	plan.IsLinkSaturated = e.meter.IsSaturated
-	_, err := failover.AskAny(ctx, e.fetcher.roster, plan,
+	_, err := failover.AskAny(ctx, e.roster, plan,
 		func(ctx context.Context, endpoint *apiclient.Endpoint) (struct{}, error) {
 			return struct{}{}, download.FetchWholeFile(ctx, e.fetcher.httpClient,
 				endpoint.FormatTranscriptURL(offers[0].Value.Round), entry, e.files, download.MeteredResponse{Meter: e.meter, Endpoint: endpoint})
@@ -303,8 +321,8 @@ func (e *export) reportRejection(err error) {
 
 // tryOffers calls tryManifest for each distinct list of files until it succeeds. If
 // none does and any timed out, it returns download.ErrTimeout.
-func (f *Fetcher) tryOffers(ctx context.Context, offers []offer, tryManifest func(protocol.Manifest) error) error {
-	remaining := f.sortOffers(offers)
+func (e *export) tryOffers(ctx context.Context, offers []offer, tryManifest func(protocol.Manifest) error) error {
+	remaining := e.sortOffers(offers)
 	var err, timeoutErr error
 	for rejectedCount := 0; len(remaining) > 0; {
 		manifest, previousCount := remaining[0].Value, len(remaining)
@@ -318,7 +336,7 @@ func (f *Fetcher) tryOffers(ctx context.Context, offers []offer, tryManifest fun
 		case err == download.ErrTimeout:
 			timeoutErr = err
 		case published.IsRejection(err):
-			if rejectedCount += previousCount - len(remaining); rejectedCount < f.network.Quorum() {
+			if rejectedCount += previousCount - len(remaining); rejectedCount < e.roster.Quorum {
 				err = fetch.NewInvalidResponseError("%w", err)
 			}
 		case ctx.Err() != nil || (!fetch.IsOperatorFault(err) && fetch.GetProblemCode(err) == ""):
@@ -330,22 +348,22 @@ func (f *Fetcher) tryOffers(ctx context.Context, offers []offer, tryManifest fun
 
 // sortOffers returns offers with the most widely held first: by the size of the files that a quorum
 // holds, so that omitting a file gains nothing. Neither does a fast answer or a small JSON file.
-func (f *Fetcher) sortOffers(offers []offer) []offer {
+func (e *export) sortOffers(offers []offer) []offer {
 	return slices.SortedFunc(slices.Values(offers), func(a, b offer) int {
-		unsharedA, unsharedB := f.sumUnsharedSizes(offers, a.Value), f.sumUnsharedSizes(offers, b.Value)
+		unsharedA, unsharedB := e.sumUnsharedSizes(offers, a.Value), e.sumUnsharedSizes(offers, b.Value)
 		return cmp.Or(
 			cmp.Compare(b.Value.SumFileSizes()-unsharedB, a.Value.SumFileSizes()-unsharedA),
 			cmp.Compare(max(unsharedA, maxToleratedUnsharedSize), max(unsharedB, maxToleratedUnsharedSize)),
-			cmp.Compare(slices.Index(f.roster.RankedEndpoints, a.Endpoint),
-				slices.Index(f.roster.RankedEndpoints, b.Endpoint)))
+			cmp.Compare(slices.Index(e.roster.RankedEndpoints, a.Endpoint),
+				slices.Index(e.roster.RankedEndpoints, b.Endpoint)))
 	})
 }
 
 // sumUnsharedSizes returns the size of the files of manifest that less than a quorum
 // holds, and so possibly no honest operator.
-func (f *Fetcher) sumUnsharedSizes(offers []offer, manifest protocol.Manifest) (size int64) {
+func (e *export) sumUnsharedSizes(offers []offer, manifest protocol.Manifest) (size int64) {
 	for _, file := range manifest.Files {
-		if len(listHolders(offers, file)) < f.network.Quorum() {
+		if len(listHolders(offers, file)) < e.roster.Quorum {
 			size += file.Size
 		}
 	}

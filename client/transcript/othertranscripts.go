@@ -20,13 +20,13 @@ import (
 // A transcript that does not arrive in time is neither a failure nor an error.
 func (f *Fetcher) VerifyOtherTranscripts(ctx context.Context, report *verify.Report) (rejections []error, err error) {
 	header := report.Header.Header
-	e := &export{fetcher: f, files: new(download.Set), shouldVerify: true, expectedHeader: &header,
-		meter: download.NewLinkMeter(f.network.Quorum())}
+	e := &export{fetcher: f, files: new(download.Set), shouldVerify: true}
+	e.selectRoster(f.rosters.ListHolders(header.Round)[0], header)
 	defer e.files.Close()
-	offers, _ := e.fetchOffers(ctx, header, len(f.roster.Endpoints))
-	offers = f.addLateOffers(ctx, header, offers)
+	offers, _ := e.fetchOffers(ctx, header, len(e.roster.Endpoints))
+	offers = e.addLateOffers(ctx, header, offers)
 	tried := []protocol.Manifest{report.Manifest}
-	for _, other := range f.sortOffers(offers) {
+	for _, other := range e.sortOffers(offers) {
 		if slices.ContainsFunc(tried, func(manifest protocol.Manifest) bool {
 			return isSameTranscript(manifest, other.Value)
 		}) {
@@ -44,13 +44,14 @@ func (f *Fetcher) VerifyOtherTranscripts(ctx context.Context, report *verify.Rep
 
 // addLateOffers asks the operators that are not in offers again, and gives them failover.FirstAnswerGracePeriod.
 // One that misses that limit is skipped for maxShortGraceDuration, so it delays a series of rounds once.
-func (f *Fetcher) addLateOffers(ctx context.Context, header protocol.Header, offers []offer) []offer {
+func (e *export) addLateOffers(ctx context.Context, header protocol.Header, offers []offer) []offer {
 	ctx, cancel := context.WithTimeout(ctx, failover.FirstAnswerGracePeriod)
 	defer cancel()
+	f := e.fetcher
 	var requests sync.WaitGroup
-	lateOffers := make([]offer, len(f.roster.Endpoints))
-	for index, endpoint := range f.roster.Endpoints {
-		if fetch.IsInFuture(f.getHolderState(endpoint).shortGraceUntil.Load()) ||
+	lateOffers := make([]offer, len(e.roster.Endpoints))
+	for index, endpoint := range e.roster.Endpoints {
+		if fetch.IsInFuture(f.holderStates.Get(endpoint).shortGraceUntil.Load()) ||
 			slices.ContainsFunc(offers, func(other offer) bool {
 				return other.Endpoint == endpoint
 			}) {
@@ -62,7 +63,7 @@ func (f *Fetcher) addLateOffers(ctx context.Context, header protocol.Header, off
 			if err == nil && transcriptHeader == header {
 				lateOffers[index] = offer{Endpoint: endpoint, Value: manifest}
 			} else if ctx.Err() != nil {
-				f.getHolderState(endpoint).shortGraceUntil.Store(new(time.Now().Add(maxShortGraceDuration)))
+				f.holderStates.Get(endpoint).shortGraceUntil.Store(new(time.Now().Add(maxShortGraceDuration)))
 			}
 		})
 	}

@@ -136,7 +136,7 @@ func (e *export) saveTranscriptWithPool(ctx context.Context, manifest protocol.M
 		if err == nil || ctx.Err() != nil {
 			return err
 		}
-		e.fetcher.roster.ReportRetry(fmt.Errorf("verifying round %d without workers: %v", manifest.Round, err))
+		e.fetcher.rosters.ReportRetry(fmt.Errorf("verifying round %d without workers: %v", manifest.Round, err))
 	}
 	return e.saveTranscript(ctx, manifest, method)
 }
@@ -149,7 +149,7 @@ func (e *export) saveWithLiveWorkers(ctx context.Context, manifest protocol.Mani
 		if !isLost {
 			return err
 		}
-		e.fetcher.roster.ReportRetry(lost)
+		e.fetcher.rosters.ReportRetry(lost)
 		addresses = slices.DeleteFunc(addresses, func(address string) bool { return address == lost.address })
 	}
 }
@@ -161,7 +161,7 @@ func (e *export) saveWithWorkers(
 	f := e.fetcher
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	workers := e.options.Pool.connectWorkers(ctx, cancel, addresses, f.roster.ReportRetry)
+	workers := e.options.Pool.connectWorkers(ctx, cancel, addresses, f.rosters.ReportRetry)
 	if len(workers) == 0 {
 		return errors.New("no worker is reachable")
 	}
@@ -170,7 +170,7 @@ func (e *export) saveWithWorkers(
 		layout.Endpoints = append(layout.Endpoints, pool.Endpoint{Weight: w.weight})
 	}
 	request := rangeRequest{Network: f.network.Encode(), Manifest: manifest.Encode(), Origin: method.origin,
-		Timeout: method.timeout, HedgeDelay: f.roster.HedgeDelay, RetryTimeout: f.roster.RetryTimeout}
+		Timeout: method.timeout, HedgeDelay: f.rosters.HedgeDelay, RetryTimeout: f.rosters.RetryTimeout}
 	method.verifyTranscript = func(ctx context.Context, files fs.FS) (*verify.Report, error) {
 		return verify.TranscriptWithWorkers(ctx, f.network, files,
 			func(rowCount int) []int { return layout.GetPartition(rowCount).Bounds },

@@ -85,7 +85,8 @@ func (c rangeChecker) checkRange(
 	f := NewFetcher(handover.New(network, handover.Options{HTTPClient: c.httpClient,
 		Options: failover.Options{HedgeDelay: request.HedgeDelay, RetryTimeout: request.RetryTimeout}}), nil)
 	e := &export{fetcher: f, files: new(download.Set), shouldVerify: true, httpClient: f.mirror.HTTPClient,
-		meter: download.NewLinkMeter(network.Quorum())}
+		roster: f.rosters.NewAnonymous(len(request.Origin.URLs), request.Origin.Quorum),
+		meter:  download.NewLinkMeter(request.Origin.Quorum)}
 	defer e.files.Close()
 	method := e.newPieceTransfer(request.Origin, request.Timeout)
 	method.extents = request.Job.Extents[request.Job.Index]

@@ -22,6 +22,8 @@ const maxPieceAttemptCount = 3
 type origin struct {
 	// URLs has the transcript's URL at each operator in roster order, or its only URL if Operator is 0.
 	URLs []string
+	// Quorum is that of the operators.
+	Quorum int
 	// Operator has offered the manifest. With IsOnlyOperator, no other is asked.
 	Operator       int
 	IsOnlyOperator bool
@@ -31,7 +33,7 @@ func (e *export) newPieceTransfer(servers origin, timeout *download.Timeout) tra
 	if servers.Operator == 0 {
 		return transfer{origin: servers, timeout: timeout, sources: listServerSources(e.httpClient, servers.URLs[0])}
 	}
-	return transfer{origin: servers, timeout: timeout, sources: e.fetcher.listOperatorSources(servers, e.meter)}
+	return transfer{origin: servers, timeout: timeout, sources: e.listOperatorSources(servers)}
 }
 
 func listServerSources(httpClient *http.Client, url string) []download.Source {
@@ -50,8 +52,9 @@ func listServerSources(httpClient *http.Client, url string) []download.Source {
 
 // listOperatorSources returns a source for each connection to an operator. Each
 // starts at its own operator, so a faster operator serves more pieces.
-func (f *Fetcher) listOperatorSources(servers origin, meter *download.LinkMeter) (sources []download.Source) {
-	publisher, endpoints := f.roster.GetEndpoint(servers.Operator), f.roster.RankedEndpoints
+func (e *export) listOperatorSources(servers origin) (sources []download.Source) {
+	roster, meter := e.roster, e.meter
+	publisher, endpoints := roster.GetEndpoint(servers.Operator), roster.RankedEndpoints
 	if servers.IsOnlyOperator {
 		endpoints = []*apiclient.Endpoint{publisher}
 	}
@@ -61,15 +64,15 @@ func (f *Fetcher) listOperatorSources(servers origin, meter *download.LinkMeter)
 		order := failover.MoveToFront(failover.MoveToFront(endpoints, publisher),
 			endpoints[connection%len(endpoints)])
 		readPiece := func(ctx context.Context, p download.Piece) (*bytes.Buffer, error) {
-			plan := f.roster.PlanDownload(order, p.Size)
+			plan := roster.PlanDownload(order, p.Size)
 			plan.HedgeDelay, plan.IsLinkSaturated = latency.GetHedgeDelay(plan.HedgeDelay), meter.IsSaturated
-			return failover.AskAny(ctx, f.roster, plan,
+			return failover.AskAny(ctx, roster, plan,
 				func(ctx context.Context, endpoint *apiclient.Endpoint) (*bytes.Buffer, error) {
 					start, header := time.Now(), http.Header{}
 					if endpoint != publisher {
 						header.Set("If-Match", `"`+p.Entry.Hash.String()+`"`)
 					}
-					buffer, err := download.FetchPiece(ctx, f.httpClient,
+					buffer, err := download.FetchPiece(ctx, e.fetcher.httpClient,
 						servers.URLs[endpoint.Index-1]+"/"+p.Entry.Name+download.PieceWaitQuery, p, header,
 						download.MeteredResponse{Meter: meter, Endpoint: endpoint})
 					if err == nil {
@@ -78,16 +81,16 @@ func (f *Fetcher) listOperatorSources(servers origin, meter *download.LinkMeter)
 					return buffer, err
 				})
 		}
-		sources = append(sources, download.Source{ReadPiece: readPiece, IsDistant: f.isDistant(order[0], endpoints)})
+		sources = append(sources, download.Source{ReadPiece: readPiece, IsDistant: isDistant(roster, order[0], endpoints)})
 	}
 	return sources
 }
 
 // isDistant reports whether a healthy one of endpoints answers much sooner than endpoint.
-func (f *Fetcher) isDistant(endpoint *apiclient.Endpoint, endpoints []*apiclient.Endpoint) bool {
+func isDistant(roster *failover.Roster, endpoint *apiclient.Endpoint, endpoints []*apiclient.Endpoint) bool {
 	const minDifference = 10 * time.Millisecond
 	return slices.ContainsFunc(endpoints, func(other *apiclient.Endpoint) bool {
-		return f.roster.GetHealth(other).IsHealthy() &&
-			3*f.roster.GetHealth(other).GetMinLatency()+minDifference < f.roster.GetHealth(endpoint).GetMinLatency()
+		return roster.GetHealth(other).IsHealthy() &&
+			3*roster.GetHealth(other).GetMinLatency()+minDifference < roster.GetHealth(endpoint).GetMinLatency()
 	})
 }

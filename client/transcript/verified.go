@@ -55,7 +55,7 @@ func (f *Fetcher) fetchValidTranscript(
 	askOperators := func(ctx context.Context) (_ *Transcript, err error) {
 		// Unlike in VerifyRound, files that miss their signed hashes stay an outage: a proxy on the path can cause
 		// that at every operator.
-		options := ExportOptions{OnRejection: f.roster.ReportRetry, Pool: f.pool, scan: scan}
+		options := ExportOptions{OnRejection: f.rosters.ReportRetry, Pool: f.pool, scan: scan}
 		fromOperators, err = f.verifyDownload(options, func(e *export) error { return e.saveAnyOffer(ctx, header) })
 		if err != nil && !fetch.IsLocalFailure(err) {
 			err = fmt.Errorf("no valid transcript: %w", err)
@@ -73,7 +73,7 @@ func (f *Fetcher) fetchValidTranscript(
 				ExportOptions{Pool: f.pool, scan: scan})
 		}
 		if err != nil && !fetch.IsLocalFailure(err) && ctx.Err() == nil {
-			f.roster.ReportRetry(fmt.Errorf("the mirror has no valid transcript of round %d, so the operators are asked: %w", header.Round, err))
+			f.rosters.ReportRetry(fmt.Errorf("the mirror has no valid transcript of round %d, so the operators are asked: %w", header.Round, err))
 		}
 		return fromMirror, err
 	}

@@ -21,7 +21,7 @@ import (
 // getMaxBatchResponseSize allows a receipt with every operator's signature for each submission.
 func (e *Endpoint) getMaxBatchResponseSize(submissionCount int) int64 {
 	const maxResultSize, maxSignatureSize = 3 << 10, 256
-	return fetch.MaxReceiptSize + int64(submissionCount)*int64(maxResultSize+maxSignatureSize*e.view.Network().OperatorCount())
+	return fetch.MaxReceiptSize + int64(submissionCount)*int64(maxResultSize+maxSignatureSize*e.roster.OperatorCount())
 }
 
 // Endpoint is the API of one operator. Its methods verify as those of client.Client do,
@@ -31,17 +31,21 @@ type Endpoint struct {
 	Index int // In the roster, from 1.
 
 	view       *netview.View
+	roster     *protocol.Network
 	httpClient *http.Client
 }
 
-// NewEndpoint returns the endpoint of the operator with the roster index. It records what it verifies in view.
-func NewEndpoint(view *netview.View, httpClient *http.Client, index int) *Endpoint {
-	return &Endpoint{index, view, httpClient}
+// NewEndpoint returns the endpoint of the operator with index in roster. It records what it verifies in view.
+func NewEndpoint(view *netview.View, httpClient *http.Client, roster *protocol.Network, index int) *Endpoint {
+	return &Endpoint{Index: index, view: view, roster: roster, httpClient: httpClient}
 }
+
+// GetOperator returns the operator's roster entry, with its current addresses.
+func (e *Endpoint) GetOperator() protocol.Operator { return e.view.GetOperator(e.roster, e.Index) }
 
 // FormatURL returns the URL of a path at the operator's current address.
 func (e *Endpoint) FormatURL(format string, arguments ...any) string {
-	return e.view.GetBaseURL(e.Index) + fmt.Sprintf(format, arguments...)
+	return e.view.GetBaseURL(e.roster, e.Index) + fmt.Sprintf(format, arguments...)
 }
 
 // fetchJSON applies fetch.MaxDocumentSize unless request has a size limit.

@@ -36,7 +36,7 @@ func AskAny[T any](ctx context.Context, roster *Roster, plan Plan, attempt Attem
 	}
 	for {
 		if plan.LongPollUntil.IsZero() && !plan.isExhaustive && !time.Now().Before(trickleDeadline) &&
-			g.countFailures() >= roster.quorum {
+			g.countFailures() >= roster.Quorum {
 			return value, g.newError(context.DeadlineExceeded)
 		}
 		timer.Stop()
@@ -85,7 +85,7 @@ func AskAny[T any](ctx context.Context, roster *Roster, plan Plan, attempt Attem
 				}
 				return result.value, nil
 			}
-			if g.isExhausted(plan, roster.quorum) {
+			if g.isExhausted(plan, roster.Quorum) {
 				return value, g.newError(nil)
 			}
 		}
@@ -120,7 +120,7 @@ func CollectAnswers[T any](
 	var answers []Answer[T]
 	gracePeriodEnd := time.After(firstAnswerTimeout)
 	isAwaited := func(state attemptState) bool {
-		return state.isRunning && (awaitsFailed || len(answers) < roster.quorum || state.health.IsHealthy())
+		return state.isRunning && (awaitsFailed || len(answers) < roster.Quorum || state.health.IsHealthy())
 	}
 	for len(answers) < enoughCount && slices.ContainsFunc(g.states, isAwaited) {
 		select {
@@ -138,7 +138,7 @@ func CollectAnswers[T any](
 				continue
 			}
 			switch answers = append(answers, Answer[T]{result.state.endpoint, result.value}); len(answers) {
-			case roster.quorum:
+			case roster.Quorum:
 				gracePeriodEnd = time.After(QuorumGracePeriod)
 			case 1:
 				gracePeriodEnd = time.After(FirstAnswerGracePeriod)

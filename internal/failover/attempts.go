@@ -155,7 +155,7 @@ func (g *attemptGroup[T]) stopAttempts() {
 }
 
 func (g *attemptGroup[T]) newError(interruption error) *RequestError {
-	requestError := &RequestError{Interruption: interruption, Awaiting: g.awaiting}
+	requestError := &RequestError{Interruption: interruption, Awaiting: g.awaiting, roster: g.roster}
 	var localErr error
 	for _, state := range g.states {
 		if state.isFatal() {

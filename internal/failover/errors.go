@@ -1,6 +1,7 @@
 package failover
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -29,7 +30,12 @@ type RequestError struct {
 	// Awaiting is the last refusal with wire.ReasonAwaitingSubmissions, or nil. It keeps
 	// the counts of a round that was too small, also after its intake has closed.
 	Awaiting *wire.Problem
+
+	roster *Roster
 }
+
+// GetRoster returns the roster that was asked, to which Failures refers. It is nil if the error has another origin.
+func (e *RequestError) GetRoster() *Roster { return e.roster }
 
 // Error reports the most significant failure in full and the others by kind.
 func (e *RequestError) Error() string {
@@ -117,13 +123,13 @@ func HasAbsentOperator(err error) bool {
 }
 
 // IsPruned reports whether err is a refusal with wire.CodePruned that a retry cannot change.
-func (roster *Roster) IsPruned(err error) bool { return roster.IsRefusedByQuorum(err, wire.CodePruned) }
+func (r *Rosters) IsPruned(err error) bool { return r.IsRefusedByQuorum(err, wire.CodePruned) }
 
 // IsRefusedByQuorum also holds for the refusal of a single operator that the caller has selected.
-func (roster *Roster) IsRefusedByQuorum(err error, code wire.Code) bool {
+func (r *Rosters) IsRefusedByQuorum(err error, code wire.Code) bool {
 	if failed, isRequestError := errors.AsType[*RequestError](err); isRequestError &&
 		fetch.GetProblemCode(err) == code {
-		return len(failed.groupOperators()[string(code)]) >= roster.quorum
+		return len(failed.groupOperators()[string(code)]) >= cmp.Or(failed.roster, r.GetActive()).Quorum
 	}
 	return fetch.GetProblemCode(err) == code
 }

@@ -5,42 +5,32 @@ package failover
 import (
 	"cmp"
 	"math/rand/v2"
-	"net/http"
 	"slices"
-	"time"
 
 	"golang.org/x/sync/semaphore"
 
 	"petrel.example/petrel/internal/apiclient"
-	"petrel.example/petrel/internal/netview"
+	"petrel.example/petrel/protocol"
 )
 
-// Options has the meaning of the fields of client.Options. Both durations are required.
-type Options struct {
-	PreferredEntries         []int
-	HedgeDelay, RetryTimeout time.Duration
-	OnRetry                  func(error)
-}
-
-// Roster holds the endpoints of one network and their health. It is safe for concurrent use.
+// Roster holds the endpoints of one roster and their health. It is safe for concurrent use.
 type Roster struct {
-	Options
+	*Options
 	Endpoints       []*apiclient.Endpoint // In roster order.
 	RankedEndpoints []*apiclient.Endpoint // In order of preference.
 	PreferredCount  int                   // The number of RankedEndpoints that share bulk submissions.
+	Quorum          int
 
-	quorum     int
 	healths    []*Health // In roster order.
 	hedgeSlots *semaphore.Weighted
 }
 
-// NewRoster ranks options.PreferredEntries first, and the other operators of view in random order.
-func NewRoster(view *netview.View, httpClient *http.Client, options Options) *Roster {
-	roster := &Roster{Options: options, quorum: view.Network().Quorum()}
-	roster.hedgeSlots = semaphore.NewWeighted(maxHedgingRequests)
-	for _, operator := range view.Network().Operators {
-		roster.Endpoints = append(roster.Endpoints, apiclient.NewEndpoint(view, httpClient, operator.Index))
-		roster.healths = append(roster.healths, newHealth())
+// newRoster ranks Options.PreferredEntries first, and the other operators of members in random order.
+func newRoster(rosters *Rosters, members *protocol.Network, operatorCount, quorum int) *Roster {
+	roster := &Roster{Options: &rosters.Options, Quorum: quorum, hedgeSlots: rosters.hedgeSlots}
+	for offset := range operatorCount {
+		endpoint := apiclient.NewEndpoint(rosters.view, rosters.httpClient, members, offset+1)
+		roster.Endpoints, roster.healths = append(roster.Endpoints, endpoint), append(roster.healths, newHealth())
 	}
 	appendRanked := func(index int) {
 		endpoint := roster.GetEndpoint(index)
@@ -48,7 +38,7 @@ func NewRoster(view *netview.View, httpClient *http.Client, options Options) *Ro
 			roster.RankedEndpoints = append(roster.RankedEndpoints, endpoint)
 		}
 	}
-	for _, index := range options.PreferredEntries {
+	for _, index := range roster.PreferredEntries {
 		appendRanked(index)
 	}
 	roster.PreferredCount = cmp.Or(len(roster.RankedEndpoints), len(roster.Endpoints))
@@ -69,20 +59,6 @@ func (roster *Roster) GetEndpoint(index int) *apiclient.Endpoint {
 		return nil
 	}
 	return roster.Endpoints[index-1]
-}
-
-// ReportRetry passes err to OnRetry, if that is set.
-func (roster *Roster) ReportRetry(err error) {
-	if roster.OnRetry != nil {
-		roster.OnRetry(err)
-	}
-}
-
-// PlanDownload returns the plan for a response of about size bytes from one of endpoints.
-func (roster *Roster) PlanDownload(endpoints []*apiclient.Endpoint, size int64) Plan {
-	const hedgeDelayPerByte = time.Second / (2 << 20)
-	return Plan{Endpoints: endpoints, HedgeDelay: roster.HedgeDelay + time.Duration(size)*hedgeDelayPerByte,
-		isExhaustive: true}
 }
 
 // PlanQuery returns the plan for a small response from any operator.

@@ -82,9 +82,10 @@ func (t *Tracker) fetchConfigurations(
 	ctx context.Context, isSufficient func() bool,
 ) ([]failover.Answer[uint64], error) {
 	for {
-		urls := t.View.ListBaseURLs()
-		answers, err := t.askForConfigurations(ctx, isSufficient)
-		if len(answers) >= t.network.Quorum() || slices.Equal(urls, t.View.ListBaseURLs()) {
+		roster, urls := t.Rosters.GetOpen(), t.View.ListBaseURLs()
+		answers, err := t.askForConfigurations(ctx, roster, isSufficient)
+		// Operators that have left know nothing of later changes.
+		if roster == t.Rosters.GetOpen() && (len(answers) >= roster.Quorum || slices.Equal(urls, t.View.ListBaseURLs())) {
 			return answers, err
 		}
 	}
@@ -92,7 +93,7 @@ func (t *Tracker) fetchConfigurations(
 
 // askForConfigurations is fetchConfigurations at the addresses that the client knows.
 func (t *Tracker) askForConfigurations(
-	ctx context.Context, isSufficient func() bool,
+	ctx context.Context, roster *failover.Roster, isSufficient func() bool,
 ) ([]failover.Answer[uint64], error) {
 	if isSufficient() {
 		return nil, nil
@@ -124,8 +125,8 @@ func (t *Tracker) askForConfigurations(
 			}
 		})
 	}
-	answers, err := failover.AskAll(ctx, t.Roster, t.fetchLatestConfiguration)
-	if len(answers) < t.network.Quorum() && !isSufficient() { // Those few can be stale.
+	answers, err := failover.AskAll(ctx, roster, t.fetchLatestConfiguration)
+	if len(answers) < roster.Quorum && !isSufficient() { // Those few can be stale.
 		endDelay()
 		defer time.AfterFunc(failover.FirstAnswerGracePeriod, cancel).Stop()
 		requests.Wait()
@@ -190,14 +191,24 @@ type refreshResult struct {
 // RefreshIfOlder refreshes the configuration unless that was attempted within
 // maxAge, and returns the error of the last attempt. Concurrent calls share one request.
 func (t *Tracker) RefreshIfOlder(maxAge time.Duration) error {
-	t.refreshMutex.Lock()
-	defer t.refreshMutex.Unlock()
+	return t.refreshIfOlder(context.Background(), maxAge)
+}
+
+func (t *Tracker) refreshIfOlder(ctx context.Context, maxAge time.Duration) error {
+	if err := t.refreshLock.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer t.refreshLock.Release(1)
 	if last := t.lastRefresh.Load(); last != nil && time.Since(last.time) < maxAge {
 		return last.err
 	}
-	ctx, cancel := context.WithTimeout(context.Background(), sharedRefreshTimeout)
+	refreshContext, cancel := context.WithTimeout(ctx, sharedRefreshTimeout)
 	defer cancel()
-	return t.RefreshConfiguration(ctx)
+	_, err := t.fetchConfigurations(refreshContext, t.View.HasEnded)
+	if ctx.Err() == nil { // The next caller repeats an attempt that this one has abandoned.
+		t.lastRefresh.Store(&refreshResult{time.Now(), err})
+	}
+	return err
 }
 
 // RefreshConfiguration adopts the latest amendments that any responsive operator can prove.

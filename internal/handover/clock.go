@@ -21,7 +21,7 @@ const clockTimeout = 3 * time.Second
 type Clock struct {
 	network *protocol.Network
 	view    *netview.View
-	roster  *failover.Roster
+	rosters *failover.Rosters
 	// isKeyEpochReported is set if a status of the last estimate has described a key. That is an unsigned hint.
 	isKeyEpochReported atomic.Bool
 }
@@ -35,7 +35,13 @@ const (
 
 // fetchAgreedRound is FetchOpenRound at the addresses that the client knows.
 func (c *Clock) fetchAgreedRound(ctx context.Context) (uint64, error) {
-	quorum, tolerance := c.network.Quorum(), min(max(c.network.RoundDuration/4, minClockTolerance), maxClockTolerance)
+	// Operators that join can start late, and those that leave can be gone.
+	listRosters := func() []*failover.Roster { return []*failover.Roster{c.rosters.GetOpen(), c.rosters.GetActive()} }
+	return failover.AskRosters(ctx, listRosters, c.askForAgreedRound)
+}
+
+func (c *Clock) askForAgreedRound(ctx context.Context, roster *failover.Roster) (uint64, error) {
+	quorum, tolerance := roster.Quorum, min(max(c.network.RoundDuration/4, minClockTolerance), maxClockTolerance)
 	var hasKeyStatus atomic.Bool
 	fetchOffset := func(ctx context.Context, endpoint *apiclient.Endpoint) (time.Duration, error) {
 		// An answer that trickles has a stale time.
@@ -52,7 +58,7 @@ func (c *Clock) fetchAgreedRound(ctx context.Context) (uint64, error) {
 		return time.Until(status.Time), nil
 	}
 	var offsets []time.Duration
-	err := failover.AskUntil(ctx, c.roster, fetchOffset, func(offset time.Duration) bool {
+	err := failover.AskUntil(ctx, roster, fetchOffset, func(offset time.Duration) bool {
 		offsets = append(offsets, offset)
 		slices.Sort(offsets)
 		for start := range len(offsets) - quorum + 1 {
@@ -85,7 +91,7 @@ func (c *Clock) EstimateHighestOpenRound(ctx context.Context) uint64 {
 // estimateOpenRound prefers the operators' clocks to the local one.
 func (c *Clock) estimateOpenRound(ctx context.Context) uint64 {
 	c.EstimateHighestOpenRound(ctx) // It corrects GetOpenRound if a quorum agrees.
-	return max(c.view.GetOpenRound(), c.view.Headers.GetLatestRound()+1)
+	return c.view.GetCurrentLabel()
 }
 
 // EstimateCutoff returns the cutoff of a round by the local clock, but at most one round

@@ -5,8 +5,8 @@ import (
 	"errors"
 	"time"
 
+	"petrel.example/petrel/client/wire"
 	"petrel.example/petrel/internal/apiclient"
-	"petrel.example/petrel/internal/failover"
 	"petrel.example/petrel/protocol"
 )
 
@@ -63,20 +63,11 @@ func (t *Tracker) extendKeys(
 	if label >= configuration.Keys()[0].FirstLabel || label == 0 {
 		return configuration
 	}
-	header, err := failover.AskAny(
-		ctx,
-		t.Roster,
-		t.Roster.PlanQuery(),
-		func(ctx context.Context, endpoint *apiclient.Endpoint) (protocol.Header, error) {
-			round, err := endpoint.GetRound(ctx, label)
-			if err != nil {
-				return protocol.Header{}, err
-			}
-			return round.Header, nil
-		},
-	)
+	round, err := QueryHolders(ctx, t, label, func(ctx context.Context, endpoint *apiclient.Endpoint) (*wire.Round, error) {
+		return endpoint.GetRound(ctx, label)
+	})
 	if err != nil {
 		return configuration
 	}
-	return configuration.WithKeys(protocol.NewKeySchedule(t.network.ID).FollowHeader(header))
+	return configuration.WithKeys(protocol.NewKeySchedule(t.network.ID).FollowHeader(round.Header))
 }

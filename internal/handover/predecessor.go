@@ -53,7 +53,7 @@ func (t *Tracker) FetchPredecessorIDs(ctx context.Context) (ids []protocol.Hash,
 		ids = append(ids, id)
 		network, err := t.fetchEarlierFile(ctx, id, func(source *Tracker, fetchFile failover.AttemptFunc[*protocol.Network]) (*protocol.Network, error) {
 			// The ID covers all that is needed.
-			return failover.AskAny(ctx, source.Roster, source.Roster.PlanQuery(), fetchFile)
+			return QueryHolders(ctx, source, source.View.GetCurrentLabel(), fetchFile)
 		})
 		if err != nil {
 			return ids, fmt.Errorf("fetch the file of predecessor network %s: %w", id, err)
@@ -72,7 +72,7 @@ func (t *Tracker) OpenPredecessor(ctx context.Context, networkID protocol.Hash) 
 			network, err := source.fetchAgreedNetwork(ctx, fetchFile)
 			if network == nil {
 				err = cmp.Or(err, fmt.Errorf("%w: fewer than %d operators serve the same file for it",
-					fetch.ErrUnreachable, source.network.Quorum()))
+					fetch.ErrUnreachable, source.Rosters.GetActive().Quorum))
 			}
 			return network, err
 		})

@@ -93,9 +93,10 @@ func (t *Tracker) FindNetwork(ctx context.Context, networkID protocol.Hash) (*Tr
 			continue
 		}
 		answers, err := t.fetchConfigurations(ctx, t.View.HasSuccessor)
-		if err == nil && t.View.Configuration().LatestSettings().FinalRound == 0 && len(answers) < t.network.Quorum() {
+		quorum := t.Rosters.GetOpen().Quorum
+		if err == nil && t.View.Configuration().LatestSettings().FinalRound == 0 && len(answers) < quorum {
 			err = fmt.Errorf("%w: %d operators answered and named no successor, expected %d", fetch.ErrUnreachable,
-				len(answers), t.network.Quorum())
+				len(answers), quorum)
 		} else if err == nil {
 			t, err = t.OpenSuccessor(ctx)
 		}
@@ -218,7 +219,7 @@ func (t *Tracker) fetchAgreedSuccessor(ctx context.Context, successorID protocol
 	})
 	if network == nil && err == nil {
 		err = fmt.Errorf("%w: fewer than %d operators serve the same file for network %s", ErrSuccessorUnavailable,
-			t.network.Quorum(), successorID)
+			t.Rosters.GetActive().Quorum, successorID)
 	}
 	return network, err
 }
@@ -231,11 +232,11 @@ func (t *Tracker) fetchAgreedNetwork(
 	requestContext, cancel := context.WithTimeout(ctx, fetch.StallTimeout)
 	defer cancel()
 	var last *protocol.Network
-	countsByFingerprint := map[protocol.Hash]int{}
-	err := failover.AskUntil(requestContext, t.Roster, fetchFile, func(network *protocol.Network) bool {
+	roster, countsByFingerprint := t.Rosters.GetActive(), map[protocol.Hash]int{}
+	err := failover.AskUntil(requestContext, roster, fetchFile, func(network *protocol.Network) bool {
 		last = network
 		countsByFingerprint[network.Fingerprint()]++
-		return countsByFingerprint[network.Fingerprint()] == t.network.Quorum()
+		return countsByFingerprint[network.Fingerprint()] == roster.Quorum
 	})
 	if err != nil {
 		return nil, ctx.Err()

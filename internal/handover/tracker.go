@@ -7,6 +7,8 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"golang.org/x/sync/semaphore"
+
 	"petrel.example/petrel/internal/failover"
 	"petrel.example/petrel/internal/fetch"
 	"petrel.example/petrel/internal/netview"
@@ -25,7 +27,7 @@ type Options struct {
 // predecessors. It is safe for concurrent use.
 type Tracker struct {
 	View       *netview.View
-	Roster     *failover.Roster
+	Rosters    *failover.Rosters
 	Clock      *Clock
 	Mirror     *Mirror
 	HTTPClient *http.Client
@@ -34,7 +36,7 @@ type Tracker struct {
 	options Options
 
 	lastRefresh    atomic.Pointer[refreshResult]
-	refreshMutex   sync.Mutex
+	refreshLock    *semaphore.Weighted
 	successors     sync.Map // From network ID to *Tracker.
 	predecessors   sync.Map // From network ID to *Tracker.
 	predecessorIDs atomic.Pointer[[]protocol.Hash]
@@ -45,16 +47,18 @@ type Tracker struct {
 // New returns a tracker of network. It sends nothing.
 func New(network *protocol.Network, options Options) *Tracker {
 	view := netview.New(network)
-	roster := failover.NewRoster(view, options.HTTPClient, options.Options)
+	rosters := failover.NewRosters(view, options.HTTPClient, options.Options)
 	mirrorClient := fetch.NewMirrorClient(options.HTTPClient.Transport, options.RetryTimeout)
 	return &Tracker{
 		View:       view,
-		Roster:     roster,
-		Clock:      &Clock{network: network, view: view, roster: roster},
+		Rosters:    rosters,
+		Clock:      &Clock{network: network, view: view, rosters: rosters},
 		Mirror:     &Mirror{Root: options.Mirror, network: network, HTTPClient: mirrorClient},
 		HTTPClient: options.HTTPClient,
 		network:    network,
 		options:    options,
+
+		refreshLock: semaphore.NewWeighted(1),
 	}
 }
 

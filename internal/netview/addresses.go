@@ -7,21 +7,29 @@ import (
 	"petrel.example/petrel/protocol"
 )
 
-// GetBaseURL returns the current API URL of the operator with that roster index.
-func (v *View) GetBaseURL(operator int) string {
-	round := max(v.GetOpenRound(), v.Headers.GetLatestRound()+1) // The local clock can be behind.
-	url := v.Configuration().Settings(round).Operators[operator-1].APIURL
+// GetCurrentLabel returns the open round, or a later one if a header shows that the local clock is behind.
+func (v *View) GetCurrentLabel() uint64 { return max(v.GetOpenRound(), v.Headers.GetLatestRound()+1) }
+
+// GetOperator returns the entry with that index in roster, with its current addresses.
+func (v *View) GetOperator(roster *protocol.Network, index int) protocol.Operator {
+	return v.Configuration().Settings(v.GetCurrentLabel()).Operators[index-1]
+}
+
+// GetBaseURL returns the current API URL of the operator with that index in roster.
+func (v *View) GetBaseURL(roster *protocol.Network, operator int) string {
+	url := v.GetOperator(roster, operator).APIURL
 	if confirmed := v.ConfirmedFile.Load(); confirmed != nil && url == v.network.Operators[operator-1].APIURL {
 		url = confirmed.Operators[operator-1].APIURL
 	}
 	return strings.TrimSuffix(url, "/")
 }
 
-// ListBaseURLs returns the current API URLs in roster order.
+// ListBaseURLs returns the API URLs of the roster of GetCurrentLabel, in roster order.
 func (v *View) ListBaseURLs() []string {
-	urls := make([]string, v.network.OperatorCount())
+	roster := v.FindRoster(v.GetCurrentLabel())
+	urls := make([]string, roster.OperatorCount())
 	for i := range urls {
-		urls[i] = v.GetBaseURL(i + 1)
+		urls[i] = v.GetBaseURL(roster, i+1)
 	}
 	return urls
 }

@@ -14,6 +14,7 @@ import (
 	"petrel.example/petrel/internal/apiclient"
 	"petrel.example/petrel/internal/failover"
 	"petrel.example/petrel/internal/fetch"
+	"petrel.example/petrel/internal/handover"
 	"petrel.example/petrel/internal/netview"
 )
 
@@ -28,7 +29,15 @@ const (
 // false header are a quorum and can be the fastest, so unlike failover.AskAll it waits for
 // each operator, also for one that has failed before.
 func (r *Reader) CheckForFork(ctx context.Context, rounds []uint64) error {
-	holders, laggingRounds := r.logHeaders(ctx, r.roster.Endpoints, rounds)
+	var endpoints []*apiclient.Endpoint
+	for _, round := range rounds {
+		for _, roster := range r.rosters.ListHolders(round) {
+			if !slices.Contains(endpoints, roster.Endpoints[0]) {
+				endpoints = append(endpoints, roster.Endpoints...)
+			}
+		}
+	}
+	holders, laggingRounds := r.logHeaders(ctx, endpoints, rounds)
 	r.logHeaders(ctx, holders, laggingRounds) // The log compares only equal and adjacent rounds.
 	return cmp.Or(r.view.Headers.GetFork(), ctx.Err())
 }
@@ -81,9 +90,12 @@ func (r *Reader) logHeaders(
 // CompareRound is like GetRound, but asks every operator.
 func (r *Reader) CompareRound(ctx context.Context, number uint64) (round *wire.Round, operators []int, err error) {
 	urls := r.view.ListBaseURLs()
-	round, err = askOperatorsOrMirror(ctx, r, 0, func(ctx context.Context) (round *wire.Round, err error) {
-		round, operators, err = r.compareOperatorRounds(ctx, number)
-		return round, err
+	round, err = askOperatorsOrMirror(ctx, r, 0, func(ctx context.Context) (*wire.Round, error) {
+		return handover.AskHolders(ctx, r.tracker, number,
+			func(ctx context.Context, roster *failover.Roster) (round *wire.Round, err error) {
+				round, operators, err = r.compareOperatorRounds(ctx, roster, number)
+				return round, err
+			})
 	}, func(ctx context.Context) (*wire.Round, error) { return r.readMirroredRound(ctx, number) })
 	if len(operators) < len(urls) && (err == nil || fetch.GetProblemCode(err) != "") && !r.tracker.HasRefreshed() {
 		// Operators may have moved, or a successor may have taken over their URLs.
@@ -97,11 +109,11 @@ func (r *Reader) CompareRound(ctx context.Context, number uint64) (round *wire.R
 }
 
 func (r *Reader) compareOperatorRounds(
-	ctx context.Context, number uint64,
+	ctx context.Context, roster *failover.Roster, number uint64,
 ) (round *wire.Round, operators []int, err error) {
-	laggingRounds := make([]uint64, len(r.roster.Endpoints))
+	laggingRounds := make([]uint64, len(roster.Endpoints))
 	// The other branch of a fork can be at the operators that are slow, have failed before, or publish later.
-	answers, err := failover.CollectAnswers(ctx, r.roster, len(r.roster.Endpoints), true,
+	answers, err := failover.CollectAnswers(ctx, roster, len(roster.Endpoints), true,
 		func(ctx context.Context, endpoint *apiclient.Endpoint) (*wire.Round, error) {
 			round, err := endpoint.GetRound(ctx, number)
 			if fetch.GetProblemCode(err) == wire.CodeNotFound {

@@ -9,6 +9,7 @@ import (
 	"petrel.example/petrel/internal/apiclient"
 	"petrel.example/petrel/internal/failover"
 	"petrel.example/petrel/internal/fetch"
+	"petrel.example/petrel/internal/handover"
 )
 
 // LatestRound is the result of FetchLatestRound.
@@ -28,7 +29,7 @@ func (r *Reader) FetchLatestRound(ctx context.Context) (LatestRound, error) {
 	} else if r.view.HasEnded() {
 		return LatestRound{Number: r.view.Configuration().LatestSettings().FinalRound + 1}, nil
 	}
-	answers, err := failover.AskAll(ctx, r.roster,
+	answers, quorum, err := askActiveOperators(ctx, r,
 		func(ctx context.Context, endpoint *apiclient.Endpoint) (struct{}, error) {
 			_, err := endpoint.GetLatestRound(ctx) // It logs the header.
 			if fetch.GetProblemCode(err) == wire.CodeNotFound {
@@ -40,10 +41,28 @@ func (r *Reader) FetchLatestRound(ctx context.Context) (LatestRound, error) {
 		return LatestRound{}, err
 	}
 	latest := LatestRound{Number: r.view.Headers.GetLatestRound()}
-	if openRound := max(r.view.GetOpenRound(), r.network.OpenRound(time.Now())); len(answers) < r.network.Quorum() &&
+	if openRound := max(r.view.GetOpenRound(), r.network.OpenRound(time.Now())); len(answers) < quorum &&
 		openRound > latest.Number+1 {
 		latest.UnconfirmedErr = fmt.Errorf("%w: round %d may be published, because its cutoff has passed: %d operators answered, expected %d",
-			fetch.ErrUnreachable, latest.Number+1, len(answers), r.network.Quorum())
+			fetch.ErrUnreachable, latest.Number+1, len(answers), quorum)
 	}
 	return latest, nil
+}
+
+// askActiveOperators is failover.AskAll for the roster that publishes the next round, whose quorum it returns.
+// If the answers show that a later roster does, it asks that one.
+func askActiveOperators[T any](
+	ctx context.Context, r *Reader, attempt failover.AttemptFunc[T],
+) (answers []failover.Answer[T], quorum int, err error) {
+	for {
+		active := r.rosters.GetActive()
+		answers, err = handover.AskHolders(ctx, r.tracker, r.view.Headers.GetLatestRound()+1,
+			func(ctx context.Context, roster *failover.Roster) ([]failover.Answer[T], error) {
+				quorum = roster.Quorum
+				return failover.AskAll(ctx, roster, attempt)
+			})
+		if r.rosters.GetActive() == active {
+			return answers, quorum, err
+		}
+	}
 }

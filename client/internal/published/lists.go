@@ -6,6 +6,7 @@ import (
 
 	"petrel.example/petrel/internal/apiclient"
 	"petrel.example/petrel/internal/failover"
+	"petrel.example/petrel/internal/handover"
 	"petrel.example/petrel/internal/roundrecord"
 	"petrel.example/petrel/protocol"
 )
@@ -15,7 +16,7 @@ import (
 func (r *Reader) GetOutputs(ctx context.Context, header protocol.Header) ([][]byte, error) {
 	size := int64(header.InputCount) * protocol.PayloadSize
 	return askOperatorsOrMirror(ctx, r, size, func(ctx context.Context) ([][]byte, error) {
-		return failover.AskAny(ctx, r.roster, r.roster.PlanDownload(r.roster.RankedEndpoints, size),
+		return handover.DownloadFromHolders(ctx, r.tracker, header.Round, size,
 			func(ctx context.Context, endpoint *apiclient.Endpoint) ([][]byte, error) {
 				return endpoint.GetOutputs(ctx, header)
 			})
@@ -43,11 +44,11 @@ func (r *Reader) GetInputIDsFromAnySource(
 	} else {
 		var mirrorErr error
 		inputIDs, err, mirrorErr = failover.FetchWithFallback(ctx,
-			failover.FirstAnswerGracePeriod+r.roster.PlanDownload(nil, size).HedgeDelay, askOperators, readMirror)
+			failover.FirstAnswerGracePeriod+r.rosters.PlanDownload(nil, size).HedgeDelay, askOperators, readMirror)
 		err = CombineSourceErrors(err, mirrorErr)
 	}
 	if err != nil {
-		r.roster.ReportRetry(fmt.Errorf("no operator or mirror served the inputs of round %d: %w", header.Round, err))
+		r.rosters.ReportRetry(fmt.Errorf("no operator or mirror served the inputs of round %d: %w", header.Round, err))
 	}
 	return inputIDs, err
 }
@@ -58,7 +59,7 @@ func (r *Reader) getInputSources(
 ) (size int64, askOperators, readMirror failover.FetchFunc[[]protocol.SubmissionID]) {
 	size = int64(header.InputCount) * protocol.SubmissionIDSize
 	askOperators = func(ctx context.Context) ([]protocol.SubmissionID, error) {
-		return failover.AskAny(ctx, r.roster, r.roster.PlanDownload(r.roster.RankedEndpoints, size),
+		return handover.DownloadFromHolders(ctx, r.tracker, header.Round, size,
 			func(ctx context.Context, endpoint *apiclient.Endpoint) ([]protocol.SubmissionID, error) {
 				return endpoint.GetInputIDs(ctx, header)
 			})

@@ -41,10 +41,11 @@ func askOperatorsOrMirror[T any](
 			return value, err
 		}
 	}
-	hedgeDelay := failover.FirstAnswerGracePeriod + r.roster.PlanDownload(nil, size).HedgeDelay
+	hedgeDelay := failover.FirstAnswerGracePeriod + r.rosters.PlanDownload(nil, size).HedgeDelay
 	var mirrorErr error
-	if err == nil && slices.ContainsFunc(r.roster.Endpoints, func(endpoint *apiclient.Endpoint) bool {
-		return r.roster.GetHealth(endpoint).IsHealthy()
+	roster := r.rosters.GetActive()
+	if err == nil && slices.ContainsFunc(roster.Endpoints, func(endpoint *apiclient.Endpoint) bool {
+		return roster.GetHealth(endpoint).IsHealthy()
 	}) {
 		value, err, mirrorErr = failover.FetchWithFallback(ctx, hedgeDelay, askOperators, readMirror)
 	} else {
@@ -56,8 +57,8 @@ func askOperatorsOrMirror[T any](
 // ShouldAskMirror reports whether Options.Mirror may answer a request that the operators
 // failed with err. Unless a quorum has said that it lacks the data, it first checks whether the network has ended.
 func (r *Reader) ShouldAskMirror(ctx context.Context, err error) bool {
-	hasFailed := fetch.IsOperatorFault(err) || fetch.GetProblemCode(err) != ""
-	if hasFailed && r.mirror.Root != "" && !r.view.HasEnded() && !r.roster.IsRefusedByQuorum(err, wire.CodeNotFound) {
+	hasFailed := failover.IsRosterFailure(err)
+	if hasFailed && r.mirror.Root != "" && !r.view.HasEnded() && !r.rosters.IsRefusedByQuorum(err, wire.CodeNotFound) {
 		ctx, cancel := context.WithTimeout(ctx, fetch.StallTimeout)
 		defer cancel()
 		r.tracker.AdoptMirroredAmendments(ctx)

@@ -30,20 +30,20 @@ type Reader struct {
 	network *protocol.Network
 	tracker *handover.Tracker
 	view    *netview.View
-	roster  *failover.Roster
+	rosters *failover.Rosters
 	clock   *handover.Clock
 	mirror  *handover.Mirror
 }
 
 // NewReader returns a reader of the network of t.
 func NewReader(t *handover.Tracker) *Reader {
-	return &Reader{t.View.Network(), t, t.View, t.Roster, t.Clock, t.Mirror}
+	return &Reader{t.View.Network(), t, t.View, t.Rosters, t.Clock, t.Mirror}
 }
 
 // GetRound returns a published round with a verified header.
 func (r *Reader) GetRound(ctx context.Context, number uint64) (*wire.Round, error) {
 	return askOperatorsOrMirror(ctx, r, 0, func(ctx context.Context) (*wire.Round, error) {
-		return failover.AskAny(ctx, r.roster, r.roster.PlanQuery(),
+		return handover.QueryHolders(ctx, r.tracker, number,
 			func(ctx context.Context, endpoint *apiclient.Endpoint) (*wire.Round, error) {
 				return endpoint.GetRound(ctx, number)
 			})
@@ -79,7 +79,10 @@ func (r *Reader) WaitForRound(ctx context.Context, number uint64) (*wire.Round, 
 				return round, nil
 			}
 		}
-		round, err := r.pollOperators(ctx, number)
+		round, err := handover.AskHolders(ctx, r.tracker, number,
+			func(ctx context.Context, roster *failover.Roster) (*wire.Round, error) {
+				return r.pollOperators(ctx, roster, number)
+			})
 		if r.ShouldAskMirror(ctx, err) && err != errRoundOverdue && err != ErrRoundAfterEnd {
 			return r.GetRound(ctx, number)
 		} else if err != errRoundOverdue {
@@ -97,7 +100,7 @@ var (
 // error of ctx.
 func (r *Reader) waitForEarlierEnd(ctx context.Context, number uint64) error {
 	for {
-		if err := fetch.Sleep(ctx, max(min(r.roster.RetryTimeout, r.network.RoundDuration),
+		if err := fetch.Sleep(ctx, max(min(r.rosters.RetryTimeout, r.network.RoundDuration),
 			minEndCheckInterval)); err != nil {
 			return err
 		}
@@ -114,10 +117,10 @@ func (r *Reader) waitForEarlierEnd(ctx context.Context, number uint64) error {
 
 // pollOperators returns errRoundOverdue once every operator has had Options.RetryTimeout after the
 // cutoff. Otherwise one that denies the round could hold the call for ever after the others have failed once.
-func (r *Reader) pollOperators(ctx context.Context, number uint64) (*wire.Round, error) {
-	plan := r.roster.PlanQuery()
+func (r *Reader) pollOperators(ctx context.Context, roster *failover.Roster, number uint64) (*wire.Round, error) {
+	plan := roster.PlanQuery()
 	plan.LongPollUntil = r.clock.EstimateCutoff(ctx, number)
-	timeout := r.roster.RetryTimeout + time.Duration(len(r.roster.Endpoints))*plan.HedgeDelay
+	timeout := roster.RetryTimeout + time.Duration(len(roster.Endpoints))*plan.HedgeDelay
 	deadline := slices.MaxFunc([]time.Time{time.Now(), plan.LongPollUntil}, time.Time.Compare).Add(timeout)
 	ctx, cancel := context.WithDeadlineCause(ctx, deadline, errRoundOverdue)
 	defer cancel()
@@ -126,7 +129,7 @@ func (r *Reader) pollOperators(ctx context.Context, number uint64) (*wire.Round,
 	ctx, cancelPoll := context.WithCancelCause(ctx)
 	defer cancelPoll(nil)
 	watcher.Go(func() { cancelPoll(r.waitForEarlierEnd(ctx, number)) })
-	round, err := failover.AskAny(ctx, r.roster, plan,
+	round, err := failover.AskAny(ctx, roster, plan,
 		func(ctx context.Context, endpoint *apiclient.Endpoint) (*wire.Round, error) {
 			return endpoint.WaitForRound(ctx, number)
 		})
@@ -141,10 +144,9 @@ func (r *Reader) GetLatestRound(ctx context.Context) (*wire.Round, error) {
 	if r.canMirrorReplaceOperators() {
 		return r.GetRound(ctx, r.view.Configuration().LatestSettings().FinalRound+1)
 	}
-	answers, err := failover.AskAll(ctx, r.roster,
-		func(ctx context.Context, endpoint *apiclient.Endpoint) (*wire.Round, error) {
-			return endpoint.GetLatestRound(ctx)
-		})
+	answers, _, err := askActiveOperators(ctx, r, func(ctx context.Context, endpoint *apiclient.Endpoint) (*wire.Round, error) {
+		return endpoint.GetLatestRound(ctx)
+	})
 	if err != nil {
 		return nil, err
 	}

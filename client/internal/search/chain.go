@@ -105,7 +105,7 @@ func (s *Searcher) lookUpDueLabels(
 	if results, err = s.LookupInNetwork(ctx, ids, false); err != nil {
 		return nil, nil, err
 	}
-	maxLabel := max(s.view.GetOpenRound(), s.view.Headers.GetLatestRound()+1) + 1
+	maxLabel := s.view.GetCurrentLabel() + 1
 	isEarly = func(result LookupResult) bool {
 		return result.Status == wire.StatusPending && result.SubmissionID.Label > maxLabel
 	}

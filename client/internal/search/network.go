@@ -13,7 +13,6 @@ import (
 	"petrel.example/petrel/client/internal/published"
 	"petrel.example/petrel/client/wire"
 	"petrel.example/petrel/internal/apiclient"
-	"petrel.example/petrel/internal/failover"
 	"petrel.example/petrel/internal/fetch"
 	"petrel.example/petrel/internal/handover"
 	"petrel.example/petrel/internal/netview"
@@ -25,14 +24,13 @@ type Searcher struct {
 	network *protocol.Network
 	tracker *handover.Tracker
 	view    *netview.View
-	roster  *failover.Roster
 	clock   *handover.Clock
 	reader  *published.Reader
 }
 
 // New returns a searcher that starts in the network of t.
 func New(t *handover.Tracker) *Searcher {
-	return &Searcher{t.View.Network(), t, t.View, t.Roster, t.Clock, published.NewReader(t)}
+	return &Searcher{t.View.Network(), t, t.View, t.Clock, published.NewReader(t)}
 }
 
 const (
@@ -105,7 +103,7 @@ func (s *Searcher) listExpiryRounds(lookups []wire.Lookup) []uint64 {
 }
 
 func (s *Searcher) fetchLookupProof(ctx context.Context, id protocol.SubmissionID) (wire.Lookup, error) {
-	lookup, err := failover.AskAny(ctx, s.roster, s.roster.PlanQuery(),
+	lookup, err := handover.QueryHolders(ctx, s.tracker, id.Label+1,
 		func(ctx context.Context, endpoint *apiclient.Endpoint) (wire.Lookup, error) {
 			lookup, err := endpoint.Lookup(ctx, id)
 			if err == nil && lookup.Proof == nil {

@@ -58,8 +58,8 @@ func TestDownloadTimesOutOnlyWithoutProgress(t *testing.T) {
 			g := &generator{Config: Config{Network: network, Timeout: timeout, Progress: io.Discard},
 				httpClient: fetch.NewHTTPClient(fetch.NewTransport()),
 				clients:    []*client.Client{client.New(network, client.Options{})}}
-			g.roster = failover.NewRoster(netview.New(network), g.httpClient,
-				failover.Options{HedgeDelay: time.Hour, RetryTimeout: time.Hour}) // As for a large list.
+			g.roster = failover.NewRosters(netview.New(network), g.httpClient,
+				failover.Options{HedgeDelay: time.Hour, RetryTimeout: time.Hour}).GetActive() // As for a large list.
 			g.history = NewHistory(network)
 			defer g.history.Close()
 			g.history.Publications[1] = []PublicationRecord{{}}

@@ -111,8 +111,8 @@ func Run(ctx context.Context, config Config) (*History, error) {
 	g := &generator{Config: config, httpClient: fetch.NewHTTPClient(transport)}
 	defer g.httpClient.CloseIdleConnections()
 	g.history, g.clients = NewHistory(config.Network), []*client.Client{client.New(config.Network, client.Options{Transport: transport})}
-	g.roster = failover.NewRoster(netview.New(config.Network), g.httpClient,
-		failover.Options{HedgeDelay: client.DefaultHedgeDelay, RetryTimeout: client.DefaultRetryTimeout})
+	g.roster = failover.NewRosters(netview.New(config.Network), g.httpClient,
+		failover.Options{HedgeDelay: client.DefaultHedgeDelay, RetryTimeout: client.DefaultRetryTimeout}).GetActive()
 	if config.History != nil {
 		g.output = bufio.NewWriterSize(config.History, 1<<18)
 	}
