@@ -35,8 +35,10 @@ type Amendment struct {
 	// Successor is the ID of the network that opens at the cutoff of FinalRound.
 	Successor Hash `json:"successor,omitzero"`
 	// Key replaces the encryption key from label ExpiryRound+KeyDelay. Headers record it, and the list of
-	// adopted amendments does not.
-	Key       KeyChange   `json:"key,omitzero"`
+	// adopted amendments does not, unless it has a Roster.
+	Key KeyChange `json:"key,omitzero"`
+	// Roster proposes new operators. With a Key, which they have generated, they take over at its first label.
+	Roster    *Roster     `json:"roster,omitempty"`
 	Approvals []Signature `json:"approvals,omitempty"`
 }
 
@@ -50,6 +52,9 @@ func (a Amendment) Digest() Hash {
 	e = e.AppendInt(a.MinRoundSize).AppendInt(a.MaxRoundSize).AppendUint64(a.FinalRound).Append32(a.Successor)
 	if a.IsKeyAmendment() {
 		e = e.AppendString("key").Append32(a.Key.ID).Append32(a.Key.Parent).Append32(a.Key.Roster)
+	}
+	if a.Roster != nil {
+		e = e.AppendString("roster").Append32(a.Roster.ComputeID())
 	}
 	return e.Sum()
 }
@@ -86,13 +91,17 @@ func (a Amendment) Validate(operatorCount int) error {
 			return canonical.NewMalformedError("amendment: addresses of operator %d: %w", change.Operator, errAddressText)
 		}
 	}
-	return a.validateKeyChange()
+	return cmp.Or(a.validateKeyChange(), a.validateRoster())
 }
 
-// Verify checks the amendment's form and that a quorum approved it, or for a key every operator.
+// Verify checks the amendment's form and that a quorum approved it, or for a key every operator of the key's
+// roster. verifier has the roster of the round that adopts it.
 func (a Amendment) Verify(verifier Verifier) error {
 	if err := a.Validate(verifier.OperatorCount()); err != nil {
 		return err
+	}
+	if a.IsRosterKey() {
+		verifier = a.Roster.newVerifier()
 	}
 	if a.IsKeyAmendment() && len(a.Approvals) < verifier.OperatorCount() {
 		return fmt.Errorf("key amendment: %w: %d, expected all %d operators",
@@ -104,7 +113,7 @@ func (a Amendment) Verify(verifier Verifier) error {
 // Settings are the amendable parameters in force at one label. The slices are
 // shared and must not be modified.
 type Settings struct {
-	Operators     []Operator
+	Operators     []Operator // Of the label's roster.
 	Issuers       []PublicKey
 	OpenAdmission bool
 	MinRoundSize  int
@@ -123,6 +132,8 @@ type Settings struct {
 	HasKeyEpochs bool
 
 	hasOnTimeMarker, hasKeyEpochMarker bool
+	rosters                            []RosterTerm
+	proposal                           RosterProposal
 }
 
 // IsAfterFinalRound reports whether the network has ended before label.
@@ -130,7 +141,8 @@ func (s Settings) IsAfterFinalRound(label uint64) bool {
 	return s.FinalRound != 0 && label > s.FinalRound
 }
 
-// applyAmendment returns s as changed by amendment. Revocations follow additions.
+// applyAmendment returns s as changed by amendment. Revocations follow additions. s.Operators
+// must be the roster of the round that adopts it.
 func (s Settings) applyAmendment(amendment Amendment) Settings {
 	s.Issuers = slices.Clone(s.Issuers)
 	for _, issuer := range amendment.AddIssuers {
@@ -141,12 +153,7 @@ func (s Settings) applyAmendment(amendment Amendment) Settings {
 	s.Issuers = slices.DeleteFunc(s.Issuers, func(issuer PublicKey) bool {
 		return slices.Contains(amendment.RevokeIssuers, issuer)
 	})
-	s.Operators = slices.Clone(s.Operators)
-	for _, change := range amendment.Addresses {
-		operator := &s.Operators[change.Operator-1]
-		operator.APIURL = cmp.Or(change.APIURL, operator.APIURL)
-		operator.PeerAddress = cmp.Or(change.PeerAddress, operator.PeerAddress)
-	}
+	s = s.moveOperators(amendment.Addresses)
 	s.MinRoundSize = cmp.Or(amendment.MinRoundSize, s.MinRoundSize)
 	s.MaxRoundSize = cmp.Or(amendment.MaxRoundSize, s.MaxRoundSize)
 	s.FinalRound = cmp.Or(amendment.FinalRound, s.FinalRound)

@@ -61,6 +61,12 @@ func appendHeaderKeys(text jsonText, keys *HeaderKeys) jsonText {
 	if keys.IsKeyLost {
 		text = append(text, `,"key_lost":true`...)
 	}
+	if !keys.RosterID.IsZero() {
+		text = append(text.appendHex(`,"roster_id":"`, keys.RosterID[:]), '"')
+	}
+	if !keys.NextRosterID.IsZero() {
+		text = append(text.appendHex(`,"next_roster_id":"`, keys.NextRosterID[:]), '"')
+	}
 	return text
 }
 

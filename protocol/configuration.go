@@ -35,12 +35,14 @@ type Configuration struct {
 
 // NewConfiguration returns the configuration of network at genesis.
 func NewConfiguration(network *Network) *Configuration {
+	file := network.GetFile()
 	genesis := Settings{
-		Operators:     network.Operators,
+		Operators:     file.Operators,
 		Issuers:       network.Issuers,
 		OpenAdmission: network.OpenAdmission,
 		MinRoundSize:  network.MinRoundSize,
 		MaxRoundSize:  network.MaxRoundSize,
+		rosters:       []RosterTerm{{Roster{Threshold: file.Quorum(), Operators: file.Operators}, file.ID, 1}},
 	}
 	for marker := MinSizeMarker; marker <= network.getGenesisMarker(); marker++ {
 		genesis = genesis.applyMarker(marker)
@@ -57,10 +59,10 @@ func RestoreConfiguration(network *Network, amendments []AdoptedAmendment) (*Con
 		if adopted.Round == 0 || (i > 0 && adopted.Round < amendments[i-1].Round) {
 			return nil, canonical.NewMalformedError("amendment list: round %d at index %d is out of order", adopted.Round, i)
 		}
-		if adopted.Amendment.IsKeyAmendment() {
+		if adopted.Amendment.IsKeyAmendment() && !adopted.Amendment.IsRosterKey() {
 			return nil, canonical.NewMalformedError("amendment list: key amendment at index %d", i)
 		}
-		if err := c.CheckAmendment(adopted.Round, adopted.Amendment); err != nil {
+		if err := c.checkWithoutKeys(adopted.Round, adopted.Amendment); err != nil {
 			return nil, fmt.Errorf("amendment at index %d: %w", i, err)
 		}
 		c.appendAmendment(adopted)
@@ -88,9 +90,10 @@ func VerifyConfiguration(network *Network, amendments []AdoptedAmendment, header
 
 // VerifyApprovals checks the approvals of every amendment. The configuration hash does
 // not cover them, so call it before passing on a result of VerifyConfiguration to others.
+// verifier must know the roster of each adopting round.
 func (c *Configuration) VerifyApprovals(verifier Verifier) error {
 	for i, adopted := range c.amendments {
-		if err := adopted.Amendment.Verify(verifier); err != nil {
+		if err := adopted.Amendment.Verify(SelectVerifier(verifier, adopted.Round)); err != nil {
 			return fmt.Errorf("amendment at index %d: %w", i, err)
 		}
 	}
@@ -105,8 +108,15 @@ func hashConfiguration(networkID Hash, amendments []AdoptedAmendment) Hash {
 	return e.Sum()
 }
 
-// Network returns the network file.
+// Network returns the network with which c was created.
 func (c *Configuration) Network() *Network { return c.network }
+
+// WithNetwork returns c with network, which is a result of ExtendRosters or ForRound on c.Network.
+func (c *Configuration) WithNetwork(network *Network) *Configuration {
+	changed := *c
+	changed.network = network
+	return &changed
+}
 
 // Amendments returns the amendments that rounds up to and including round
 // adopted, in order. Pass MaxRound for all. The result must not be modified.
@@ -118,7 +128,7 @@ func (c *Configuration) Amendments(round uint64) []AdoptedAmendment {
 // Settings returns the settings in force at label. The result is final once c
 // includes the decisions up to round label-AmendmentDelay.
 func (c *Configuration) Settings(label uint64) Settings {
-	return c.settings[len(c.Amendments(label-min(label, AmendmentDelay)))]
+	return c.settings[len(c.Amendments(label-min(label, AmendmentDelay)))].WithRosterOf(label)
 }
 
 // MinInputCount returns M(round), the greater min_round_size of the two labels that round
@@ -128,8 +138,10 @@ func (c *Configuration) MinInputCount(round uint64) int {
 }
 
 // LatestSettings returns the settings after every adopted amendment, also those
-// that are not in force yet.
-func (c *Configuration) LatestSettings() Settings { return c.settings[len(c.amendments)] }
+// that are not in force yet. They have the Operators of the latest roster.
+func (c *Configuration) LatestSettings() Settings {
+	return c.settings[len(c.amendments)].WithRosterOf(MaxRound)
+}
 
 // Hash returns the configuration hash in the header of round.
 func (c *Configuration) Hash(round uint64) Hash {
@@ -138,22 +150,34 @@ func (c *Configuration) Hash(round uint64) Hash {
 
 // CheckAmendment returns nil if round can adopt amendment, given enough approvals.
 func (c *Configuration) CheckAmendment(round uint64, amendment Amendment) error {
-	if err := amendment.Validate(c.network.OperatorCount()); err != nil {
+	if err := c.checkWithoutKeys(round, amendment); err != nil || !amendment.IsKeyAmendment() {
 		return err
 	}
-	current := c.LatestSettings()
+	return c.checkKeyChange(round, amendment)
+}
+
+// checkWithoutKeys is the part of CheckAmendment that follows from the list of amendments.
+func (c *Configuration) checkWithoutKeys(round uint64, amendment Amendment) error {
+	current := c.LatestSettings().WithRosterOf(round)
+	if err := amendment.Validate(len(current.Operators)); err != nil {
+		return err
+	}
+	lastRosterLabel := current.FindRoster(MaxRound).FirstLabel
 	next := current.applyAmendment(amendment)
 	switch {
 	case slices.Contains(c.digests, amendment.Digest()):
 		return ErrAmendmentAdopted
 	case round > amendment.ExpiryRound:
 		return fmt.Errorf("%w: round %d is after expiry_round %d", ErrAmendmentExpired, round, amendment.ExpiryRound)
+	case amendment.Roster != nil:
+		return c.checkRoster(round, amendment)
 	case amendment.IsKeyAmendment():
-		return c.checkKeyChange(round, amendment.Key)
+		return nil
 	case amendment.FinalRound != 0 && current.FinalRound != 0:
 		return fmt.Errorf("%w: final_round is already %d", ErrAmendmentInapplicable, current.FinalRound)
-	case amendment.FinalRound != 0 && amendment.FinalRound < round+AmendmentDelay:
-		return fmt.Errorf("%w: final_round %d, expected at least %d", ErrAmendmentInapplicable, amendment.FinalRound, round+AmendmentDelay)
+	case amendment.FinalRound != 0 && amendment.FinalRound < max(round+AmendmentDelay, lastRosterLabel):
+		return fmt.Errorf("%w: final_round %d, expected at least %d", ErrAmendmentInapplicable, amendment.FinalRound,
+			max(round+AmendmentDelay, lastRosterLabel))
 	case next.MinRoundSize > next.MaxRoundSize:
 		return fmt.Errorf("%w: min_round_size %d exceeds max_round_size %d", ErrAmendmentInapplicable, next.MinRoundSize, next.MaxRoundSize)
 	case len(next.Issuers) > MaxIssuerCount:
@@ -173,19 +197,21 @@ func (c *Configuration) AdoptAmendments(round uint64, candidates []Amendment) *C
 	for _, amendment := range candidates {
 		if c.CheckAmendment(round, amendment) == nil {
 			c = &Configuration{c.network, slices.Clip(c.amendments), slices.Clip(c.digests), slices.Clip(c.settings), c.keys}
-			c.appendAmendment(AdoptedAmendment{round, amendment})
+			if amendment.IsKeyAmendment() {
+				epoch := KeyEpoch{ID: amendment.Key.ID, FirstLabel: amendment.ExpiryRound + KeyDelay, AdoptedRound: round}
+				c.keys = append(slices.Clip(c.keys), epoch)
+			}
+			if !amendment.IsKeyAmendment() || amendment.IsRosterKey() {
+				c.appendAmendment(AdoptedAmendment{round, amendment})
+			}
 		}
 	}
 	return c
 }
 
 func (c *Configuration) appendAmendment(adopted AdoptedAmendment) {
-	if a := adopted.Amendment; a.IsKeyAmendment() {
-		epoch := KeyEpoch{ID: a.Key.ID, FirstLabel: a.ExpiryRound + KeyDelay, AdoptedRound: adopted.Round}
-		c.keys = append(slices.Clip(c.keys), epoch)
-		return
-	}
-	c.settings = append(c.settings, c.LatestSettings().applyAmendment(adopted.Amendment))
+	current := c.LatestSettings().WithRosterOf(adopted.Round)
+	c.settings = append(c.settings, current.applyAmendment(adopted.Amendment).applyRoster(adopted))
 	c.digests = append(c.digests, adopted.Amendment.Digest())
 	c.amendments = append(c.amendments, adopted)
 }

@@ -24,9 +24,12 @@ func TestAmendmentAppliesThreeLabelsLater(t *testing.T) {
 		AddIssuers: []protocol.PublicKey{issuer}, RevokeIssuers: network.Issuers, MaxRoundSize: 7, FinalRound: 8, Successor: protocol.Hash{1},
 		Addresses: []protocol.AddressChange{{Operator: 2, PeerAddress: "moved.invalid:1"}},
 	}))
-	expected := protocol.Settings{Operators: slices.Clone(network.Operators), Issuers: []protocol.PublicKey{issuer},
-		MinRoundSize: 1, MaxRoundSize: 7, FinalRound: 8, Successor: protocol.Hash{1}, IsMinSizeEnforced: true}
-	expected.Operators[1].PeerAddress = "moved.invalid:1"
+	moved := *network.Network
+	moved.Operators = slices.Clone(network.Operators)
+	moved.Operators[1].PeerAddress = "moved.invalid:1"
+	expected := protocol.NewConfiguration(&moved).Settings(8)
+	expected.Issuers, expected.MinRoundSize, expected.MaxRoundSize = []protocol.PublicKey{issuer}, 1, 7
+	expected.FinalRound, expected.Successor, expected.IsMinSizeEnforced = 8, protocol.Hash{1}, true
 	if !reflect.DeepEqual(amended.Settings(8), expected) {
 		t.Errorf("settings at label 8 are %+v, expected %+v", amended.Settings(8), expected)
 	}

@@ -10,6 +10,7 @@ import (
 
 // GetFirstKey returns the key of the network file, whose ID is the network ID.
 func (n *Network) GetFirstKey() (JointKey, error) {
+	n = n.GetFile()
 	if err := n.validateDealings(); err != nil {
 		return JointKey{}, err
 	}
@@ -26,7 +27,7 @@ func (n *Network) deriveCommittee() (*decrypt.Committee, error) {
 	if err != nil {
 		return nil, err
 	}
-	return key.deriveCommittee(n)
+	return key.deriveCommittee(n.GetFile())
 }
 
 // Encryptor encrypts payloads under one key of one network. It is safe for concurrent use.
@@ -44,7 +45,8 @@ func NewEncryptor(network *Network) (*Encryptor, error) {
 	return &Encryptor{network.ID, committee.GetPublicKey()}, nil
 }
 
-// NewEpochEncryptor returns the encryptor of a later key of network. The caller has found its ID in a verified header.
+// NewEpochEncryptor returns the encryptor of a later key of network, which must have the key's roster: see
+// Network.ForRound. The caller has found the key's ID in a verified header.
 func NewEpochEncryptor(network *Network, key JointKey) (*Encryptor, error) {
 	committee, err := key.deriveCommittee(network)
 	if err != nil {

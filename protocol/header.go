@@ -1,6 +1,8 @@
 package protocol
 
 import (
+	"fmt"
+
 	"petrel.example/petrel/internal/platform/canonical"
 )
 
@@ -42,8 +44,8 @@ type SignedHeader struct {
 	Signatures []Signature `json:"signatures,omitempty"`
 }
 
-// Verify checks the header's form and that a quorum signed it. The signatures
-// bind the network ID, so a header of another network fails.
+// Verify checks the header's form and that a quorum of its round's roster signed it.
+// The signatures bind the roster ID, so a header of another network fails.
 func (s SignedHeader) Verify(verifier Verifier) error {
 	if err := checkVersion(s.Version); err != nil {
 		return err
@@ -59,6 +61,12 @@ func (s SignedHeader) Verify(verifier Verifier) error {
 	}
 	if err := s.HeaderKeys.validate(s.Round); err != nil {
 		return err
+	}
+	if selector, isSelector := verifier.(RosterSelector); isSelector {
+		var rosterID Hash
+		if verifier, rosterID = selector.SelectRoster(s.Round); s.RosterID != rosterID {
+			return fmt.Errorf("%w: roster_id %s in round %d, expected %s", ErrWrongRoster, s.RosterID, s.Round, rosterID)
+		}
 	}
 	return VerifyQuorum(verifier, statement, s.Signatures)
 }

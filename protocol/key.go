@@ -62,7 +62,7 @@ func FindJointKey(networkID, keyID Hash, candidates []JointKey) (JointKey, error
 type KeyChange struct {
 	ID     Hash `json:"id"`
 	Parent Hash `json:"parent"` // The ID of the key that it replaces.
-	Roster Hash `json:"roster"` // The ID of the roster that holds its shares, which is the network ID.
+	Roster Hash `json:"roster"` // The ID of the roster that holds its shares.
 }
 
 // GetEpochRoundCount returns the number of labels for which a key is used before its scheduled rotation.
@@ -92,7 +92,7 @@ func (a Amendment) validateKeyChange() error {
 		return canonical.NewMalformedError("amendment: key requires id, parent and roster")
 	case a.ExpiryRound > MaxRound-KeyDelay:
 		return canonical.NewMalformedError("amendment: expiry_round %d of a key is out of range", a.ExpiryRound)
-	case a.Digest() != (Amendment{Version: a.Version, ExpiryRound: a.ExpiryRound, Key: a.Key}).Digest():
+	case a.Digest() != (Amendment{Version: a.Version, ExpiryRound: a.ExpiryRound, Key: a.Key, Roster: a.Roster}).Digest():
 		return canonical.NewMalformedError("amendment: a key amendment changes another setting")
 	}
 	return nil
@@ -104,19 +104,22 @@ func (a Amendment) IsKeyAmendment() bool { return a.Key != KeyChange{} }
 // CountRequiredApprovals returns the number of approvals with which a is approved. A key needs those of
 // all operators, because a quorum may include only one honest shareholder.
 func (a Amendment) CountRequiredApprovals(system QuorumSystem) int {
-	if a.IsKeyAmendment() {
+	if a.IsRosterKey() {
+		return a.Roster.OperatorCount()
+	} else if a.IsKeyAmendment() {
 		return system.OperatorCount()
 	}
 	return system.Quorum()
 }
 
-// checkKeyChange returns nil if round can adopt the unexpired key amendment with change.
-func (c *Configuration) checkKeyChange(round uint64, change KeyChange) error {
+// checkKeyChange returns nil if the keys let round adopt the unexpired key amendment.
+func (c *Configuration) checkKeyChange(round uint64, amendment Amendment) error {
+	change, rosterID := amendment.Key, c.LatestSettings().FindRoster(round).ID
 	switch latest := c.keys.GetLatest(); {
 	case !c.Settings(round).HasKeyEpochs:
 		return fmt.Errorf("%w: label %d lacks marker %d", ErrAmendmentInapplicable, round, KeyEpochMarker)
-	case change.Roster != c.network.ID:
-		return fmt.Errorf("%w: roster %s, expected %s", ErrAmendmentInapplicable, change.Roster, c.network.ID)
+	case change.Roster != rosterID && !amendment.IsRosterKey():
+		return fmt.Errorf("%w: roster %s, expected %s", ErrAmendmentInapplicable, change.Roster, rosterID)
 	case change.ID == latest.ID:
 		return ErrAmendmentAdopted
 	case change.Parent != latest.ID:

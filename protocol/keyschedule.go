@@ -7,7 +7,7 @@ import (
 	"petrel.example/petrel/internal/platform/canonical"
 )
 
-// HeaderKeys is the part of a header that names the encryption keys. It is zero unless the round's label has
+// HeaderKeys is the part of a header that names the encryption keys and their rosters. It is zero unless the round's label has
 // KeyEpochMarker. It replaces a list of key amendments, which would grow for ever.
 type HeaderKeys struct {
 	// KeyID is the key of the round's inputs, which applies from the label KeyFirstLabel.
@@ -18,6 +18,10 @@ type HeaderKeys struct {
 	NextKeyFirstLabel uint64 `json:"next_key_first_label,omitempty"`
 	// IsKeyLost says that too few shares of KeyID are left. The round is then empty, whatever its decision.
 	IsKeyLost bool `json:"key_lost,omitempty"`
+	// RosterID is the roster of the round, or zero for that of the network file.
+	RosterID Hash `json:"roster_id,omitzero"`
+	// NextRosterID is the roster of NextKeyID, if that differs.
+	NextRosterID Hash `json:"next_roster_id,omitzero"`
 }
 
 func (k HeaderKeys) appendTo(e canonical.Encoder) canonical.Encoder {
@@ -25,7 +29,11 @@ func (k HeaderKeys) appendTo(e canonical.Encoder) canonical.Encoder {
 		return e
 	}
 	e = e.Append32(k.KeyID).AppendUint64(k.KeyFirstLabel)
-	return e.Append32(k.NextKeyID).AppendUint64(k.NextKeyFirstLabel).AppendBool(k.IsKeyLost)
+	e = e.Append32(k.NextKeyID).AppendUint64(k.NextKeyFirstLabel).AppendBool(k.IsKeyLost)
+	if k.RosterID.IsZero() && k.NextRosterID.IsZero() {
+		return e
+	}
+	return e.Append32(k.RosterID).Append32(k.NextRosterID)
 }
 
 func (k HeaderKeys) validate(round uint64) error {
@@ -35,7 +43,7 @@ func (k HeaderKeys) validate(round uint64) error {
 	case k.KeyID.IsZero() || k.KeyFirstLabel < 1 || k.KeyFirstLabel > round:
 		return canonical.NewMalformedError("header: key_id %s from label %d in round %d", k.KeyID, k.KeyFirstLabel,
 			round)
-	case k.NextKeyID.IsZero() && k.NextKeyFirstLabel == 0:
+	case k.NextKeyID.IsZero() && k.NextKeyFirstLabel == 0 && k.NextRosterID.IsZero():
 		return nil
 	case k.NextKeyID.IsZero() || k.NextKeyFirstLabel <= round || k.NextKeyFirstLabel > MaxRound:
 		return canonical.NewMalformedError("header: next_key_id %s from label %d in round %d",
@@ -140,5 +148,6 @@ func (c *Configuration) GetHeaderKeys(round uint64) HeaderKeys {
 	if later := c.keys[index+1:]; len(later) > 0 && later[0].AdoptedRound <= round {
 		keys.NextKeyID, keys.NextKeyFirstLabel = later[0].ID, later[0].FirstLabel
 	}
+	keys.RosterID, keys.NextRosterID = c.getHeaderRosters(round)
 	return keys
 }

@@ -10,7 +10,7 @@ import (
 )
 
 // MaxManifestSize is the size in bytes of the largest manifest.
-const MaxManifestSize = 64 << 10
+const MaxManifestSize = 4 << 20
 
 // maxFileSize is the size in bytes of the largest transcript file.
 const maxFileSize = 1 << 40
@@ -33,7 +33,9 @@ type Manifest struct {
 	NetworkID Hash            `json:"network_id"`
 	Round     uint64          `json:"round"`
 	Files     []ManifestEntry `json:"files,omitempty"` // Strictly ascending by name.
-	Signature Signature       `json:"signature"`
+	// Rosters leads from the network file to the roster of Round. It proves itself, so Signature does not cover it.
+	Rosters   []RosterChange `json:"rosters,omitempty"`
+	Signature Signature      `json:"signature"`
 }
 
 // Statement returns what the operator signs.
@@ -88,7 +90,24 @@ func (m Manifest) verify(network *Network) error {
 	if m.NetworkID != network.ID {
 		return fmt.Errorf("%w: %s is for network %s, expected %s", ErrWrongNetwork, ManifestFile, m.NetworkID, network.ID)
 	}
-	return network.Verify(m.Statement(), m.Signature)
+	view, err := m.FindRoster(network)
+	if err != nil {
+		return err
+	}
+	return view.Verify(m.Statement(), m.Signature)
+}
+
+// FindRoster returns the view of network for the round of m, which also knows the roster changes of m.
+func (m Manifest) FindRoster(network *Network) (*Network, error) {
+	network, err := network.ExtendRosters(m.Rosters)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", ManifestFile, err)
+	}
+	if expectedCount := len(network.ListRosterChangesUpTo(m.Round)); len(m.Rosters) != expectedCount {
+		return nil, fmt.Errorf("%w: %s of round %d has %d roster changes, expected %d",
+			ErrWrongRoster, ManifestFile, m.Round, len(m.Rosters), expectedCount)
+	}
+	return network.ForRound(m.Round), nil
 }
 
 const (

@@ -86,8 +86,7 @@ func (p *NetworkProposal) Quorum() int { return cmp.Or(p.Threshold, ComputeMajor
 
 // FindOperator returns the roster index of the operator with identityKey.
 func (p *NetworkProposal) FindOperator(identityKey PublicKey) (index int, isFound bool) {
-	index = 1 + slices.IndexFunc(p.Operators, func(o Operator) bool { return o.IdentityKey == identityKey })
-	return index, index > 0
+	return findOperator(p.Operators, identityKey)
 }
 
 // RosterHash returns the hash of everything in p but the operators' addresses.
@@ -133,6 +132,9 @@ type Dealing struct {
 
 // Network is the network file, the only thing that clients and verifiers trust.
 // It implements Verifier. It must not be modified once it is in use.
+//
+// After ExtendRosters it also knows the roster changes, and ForRound gives a view with
+// the Operators and Threshold of a later roster. Such a view still encodes as the file.
 type Network struct {
 	NetworkProposal
 	// ID is the result of ComputeID.
@@ -143,11 +145,15 @@ type Network struct {
 	Dealings []Dealing
 	// Signatures holds every operator's signature on Statement.
 	Signatures []Signature
+
+	chain      *rosterChain // Nil for the file alone.
+	rosterID   Hash         // Zero for the file's roster.
+	firstLabel uint64
 }
 
 // ComputeID returns the hash of RosterHash and the result of key generation.
 func (n *Network) ComputeID() Hash {
-	e := canonical.NewEncoder("petrel/v1/network").Append32(n.RosterHash()).Append32(n.CeremonyID)
+	e := canonical.NewEncoder("petrel/v1/network").Append32(n.GetFile().RosterHash()).Append32(n.CeremonyID)
 	for _, dealing := range n.Dealings {
 		for _, commitment := range slices.Concat(dealing.Commitments...) {
 			e = e.Append32(commitment)

@@ -90,20 +90,24 @@ func (p *NetworkProposal) Validate() error {
 	if err := p.Parameters.Validate(); err != nil {
 		return err
 	}
-	if len(p.Operators) < MinOperatorCount || len(p.Operators) > MaxOperatorCount {
-		return canonical.NewMalformedError("roster: %d operators, expected %d to %d", len(p.Operators), MinOperatorCount, MaxOperatorCount)
+	return validateOperators(p.Operators, p.Quorum())
+}
+
+func validateOperators(operators []Operator, threshold int) error {
+	if len(operators) < MinOperatorCount || len(operators) > MaxOperatorCount {
+		return canonical.NewMalformedError("roster: %d operators, expected %d to %d", len(operators), MinOperatorCount, MaxOperatorCount)
 	}
-	if err := ValidateThreshold(p.Quorum(), len(p.Operators)); err != nil {
+	if err := ValidateThreshold(threshold, len(operators)); err != nil {
 		return err
 	}
-	for i, operator := range p.Operators {
+	for i, operator := range operators {
 		if operator.Index != i+1 {
 			return canonical.NewMalformedError("roster: entry %d has index %d", i+1, operator.Index)
 		}
 		if err := operator.Validate(); err != nil {
 			return canonical.NewMalformedError("roster: operator %d: %w", i+1, err)
 		}
-		for _, earlier := range p.Operators[:i] {
+		for _, earlier := range operators[:i] {
 			if field := findSharedField(earlier, operator); field != "" {
 				return canonical.NewMalformedError("roster: operators %d and %d have the same %s", earlier.Index, operator.Index, field)
 			}
@@ -152,6 +156,7 @@ func (n *Network) validateDealings() error {
 // signatures of all operators. It cannot tell whether the roster is the expected
 // one: users compare the network ID out of band.
 func (n *Network) VerifyFile() error {
+	n = n.GetFile()
 	if err := n.Validate(); err != nil {
 		return err
 	}

@@ -46,6 +46,7 @@ type networkDocument struct {
 
 // Encode returns the network file as indented JSON.
 func (n *Network) Encode() []byte {
+	n = n.GetFile()
 	toSeconds := func(duration time.Duration) float64 { return float64(duration.Milliseconds()) / 1000 }
 	// No field has an canonical.Encoder that can fail.
 	text, _ := json.MarshalIndent(networkDocument{

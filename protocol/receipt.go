@@ -23,6 +23,7 @@ func (r Receipt) Verify(verifier Verifier) error {
 	if r.Round != r.SubmissionID.Label || r.Round != r.Batch.Label {
 		return canonical.NewMalformedError("receipt: round %d, submission label %d and batch label %d differ", r.Round, r.SubmissionID.Label, r.Batch.Label)
 	}
+	verifier = SelectVerifier(verifier, r.Round)
 	if err := r.Batch.Validate(verifier.OperatorCount()); err != nil {
 		return err
 	}

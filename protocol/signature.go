@@ -21,9 +21,10 @@ var (
 // ErrMalformed marks a value that breaks a rule of its format.
 var ErrMalformed = canonical.ErrMalformed
 
-// EncodeMessage returns the bytes that operator signs for s.
-func (s Statement) EncodeMessage(networkID Hash, operator int) []byte {
-	return canonical.NewEncoder("petrel/v1/statement").Append32(networkID).AppendInt(operator).
+// EncodeMessage returns the bytes that operator of the roster rosterID signs for s.
+// The ID of the network file's roster is the network ID.
+func (s Statement) EncodeMessage(rosterID Hash, operator int) []byte {
+	return canonical.NewEncoder("petrel/v1/statement").Append32(rosterID).AppendInt(operator).
 		AppendInt(int(s.Type)).AppendUint64(s.Round).AppendUint64(s.Slot).Append32(s.Digest)
 }
 
@@ -33,7 +34,7 @@ func (n *Network) Verify(statement Statement, signature Signature) error {
 		return fmt.Errorf("%w: index %d", ErrUnknownOperator, signature.Operator)
 	}
 	key := n.Operators[signature.Operator-1].IdentityKey
-	if !ed25519consensus.Verify(key[:], statement.EncodeMessage(n.ID, signature.Operator), signature.Bytes[:]) {
+	if !ed25519consensus.Verify(key[:], statement.EncodeMessage(n.GetRosterID(), signature.Operator), signature.Bytes[:]) {
 		return fmt.Errorf("%w of operator %d", ErrInvalidSignature, signature.Operator)
 	}
 	return nil
@@ -57,7 +58,27 @@ type cachingVerifier struct {
 // so that the receipts of one batch, or the lookup proofs of one round, share
 // their signature checks. It is safe for concurrent use.
 func NewCachingVerifier(verifier Verifier) Verifier {
-	return &cachingVerifier{Verifier: verifier, valid: map[cacheKey]struct{}{}}
+	cache := &cachingVerifier{Verifier: verifier, valid: map[cacheKey]struct{}{}}
+	if selector, isSelector := verifier.(RosterSelector); isSelector {
+		return &cachingSelector{cachingVerifier: cache, selector: selector}
+	}
+	return cache
+}
+
+// cachingSelector has a cache for each roster.
+type cachingSelector struct {
+	*cachingVerifier
+	selector RosterSelector
+	caches   sync.Map // From a header's roster_id to a *cachingVerifier.
+}
+
+func (c *cachingSelector) SelectRoster(round uint64) (_ Verifier, headerRosterID Hash) {
+	verifier, rosterID := c.selector.SelectRoster(round)
+	cache, isCached := c.caches.Load(rosterID)
+	if !isCached {
+		cache, _ = c.caches.LoadOrStore(rosterID, &cachingVerifier{Verifier: verifier, valid: map[cacheKey]struct{}{}})
+	}
+	return cache.(*cachingVerifier), rosterID
 }
 
 func (c *cachingVerifier) Verify(statement Statement, signature Signature) error {

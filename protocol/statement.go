@@ -52,6 +52,8 @@ const (
 	TypeShareKey StatementType = iota + 34
 	// TypeDealing names the hash of its signer's dealing in one attempt.
 	TypeDealing
+	// TypeRosterMessage authenticates a message between the operators of a roster that is only proposed.
+	TypeRosterMessage
 )
 
 // Statement is the message behind every operator signature in a running network.

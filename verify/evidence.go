@@ -39,7 +39,7 @@ func ConfiguredEvidence(
 func checkEvidence(
 	ctx context.Context, c *protocol.Configuration, configuredRound uint64, encoded protocol.Evidence, directory fs.FS,
 ) error {
-	network := c.Network()
+	network := c.Network().ForRound(encoded.Round)
 	evidence, err := roundrecord.DecodeEvidence(encoded)
 	if err != nil {
 		return err

@@ -30,7 +30,8 @@ func (c *transcriptCheck) checkManifest() error {
 	case err != nil:
 		return location.newFailure(ClassManifest, "%w", err)
 	}
-	return nil
+	c.network, err = c.manifest.FindRoster(c.network)
+	return err
 }
 
 func (c *transcriptCheck) parseDocuments() (err error) {

@@ -55,7 +55,7 @@ func (c *transcriptCheck) checkConfiguration() error {
 		if adopted.Round >= round {
 			return location.newFailure(ClassConfiguration, "amendment at index %d: round %d is not an earlier round", i, adopted.Round)
 		}
-		if err := adopted.Amendment.Verify(c.network); err != nil {
+		if err := adopted.Amendment.Verify(c.network.ForRound(adopted.Round)); err != nil {
 			return location.newFailure(ClassConfiguration, "amendment at index %d: %w", i, err)
 		}
 	}

@@ -46,6 +46,8 @@ type Amendments struct {
 	Header *protocol.SignedHeader `json:"header,omitempty"`
 	// Keys holds the commitments of the keys that Header names, except for the network's first key.
 	Keys []protocol.JointKey `json:"keys,omitempty"`
+	// Rosters holds every roster change that Header or an earlier header has adopted.
+	Rosters []protocol.RosterChange `json:"rosters,omitempty"`
 }
 
 // EvidenceList is the body of GET /v1/evidence.

@@ -28,10 +28,11 @@ type Key struct {
 }
 
 // DeriveKey returns the key keyID of network: the first one, or the element of the untrusted
-// candidates that has this ID. It takes milliseconds, so keep the result.
+// candidates that has this ID and belongs to the roster of network. It takes milliseconds, so keep the result.
 func DeriveKey(network *protocol.Network, keyID protocol.Hash, candidates ...protocol.JointKey) (_ *Key, err error) {
 	key := &Key{ID: keyID}
 	if keyID == network.ID {
+		network = network.GetFile()
 		key.Joint, err = network.GetFirstKey()
 	} else {
 		key.Joint, err = protocol.FindJointKey(network.ID, keyID, candidates)

@@ -174,6 +174,9 @@ func (e Evidence) VerifyRecords(verifier protocol.Verifier) error {
 	}
 	var derived Evidence
 	var err error
+	if e.Kind != protocol.EvidenceLostReceipt { // Its two rounds can have two rosters.
+		verifier = protocol.SelectVerifier(verifier, e.Round)
+	}
 	switch {
 	case e.Kind == protocol.EvidenceDoubleSignature && len(e.Statements) == 2:
 		derived = NewDoubleSignatureEvidence(e.Statements[0], e.Statements[1])

@@ -29,8 +29,9 @@ func NewManifestEntry(name string, content []byte) protocol.ManifestEntry {
 
 // NewManifest returns an unsigned manifest with a sorted copy of files. The
 // caller sets Signature to its signature on Statement.
-func NewManifest(networkID protocol.Hash, round uint64, files []protocol.ManifestEntry) protocol.Manifest {
+func NewManifest(network *protocol.Network, round uint64, files []protocol.ManifestEntry) protocol.Manifest {
 	files = slices.Clone(files)
 	slices.SortFunc(files, func(a, b protocol.ManifestEntry) int { return strings.Compare(a.Name, b.Name) })
-	return protocol.Manifest{Version: protocol.TranscriptVersion, NetworkID: networkID, Round: round, Files: files}
+	return protocol.Manifest{Version: protocol.TranscriptVersion, NetworkID: network.ID, Round: round, Files: files,
+		Rosters: network.ListRosterChangesUpTo(round)}
 }

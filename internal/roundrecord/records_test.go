@@ -21,6 +21,11 @@ func visitFieldChanges(value reflect.Value, path string, check func(path string)
 		return
 	}
 	switch value.Kind() {
+	case reflect.Pointer:
+		value.Set(reflect.New(value.Type().Elem()))
+		check(path + " presence")
+		visitFieldChanges(value.Elem(), path, check)
+		return
 	case reflect.Struct:
 		for i := range value.NumField() {
 			visitFieldChanges(value.Field(i), path+"."+value.Type().Field(i).Name, check)

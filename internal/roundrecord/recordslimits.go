@@ -9,7 +9,7 @@ import (
 // minElementSizes has a lower bound in bytes on a valid element of each array in RecordsFile that can be long or frequent.
 var minElementSizes = map[string]int{
 	"tips": 100, "amendments": 150, "approvals": 150, "signatures": 150, "shares": 150,
-	"add_issuers": 66, "revoke_issuers": 66, "addresses": 24,
+	"add_issuers": 66, "revoke_issuers": 66, "addresses": 24, "operators": 150,
 }
 
 const (

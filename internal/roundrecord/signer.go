@@ -20,10 +20,10 @@ type Signer interface {
 	Sign(statement protocol.Statement) protocol.Signature
 }
 
-// Keys is the Signer of one operator and the Verifier of its network.
+// Keys is the Signer of one operator and the Verifier of its roster.
 type Keys struct {
 	protocol.Verifier
-	networkID   protocol.Hash
+	rosterID    protocol.Hash
 	operator    int
 	identityKey ed25519.PrivateKey
 }
@@ -35,7 +35,7 @@ func NewKeys(network *protocol.Network, identityKey ed25519.PrivateKey) (*Keys, 
 	if !isFound {
 		return nil, fmt.Errorf("%w: identity key %s", protocol.ErrUnknownOperator, publicKey)
 	}
-	return &Keys{network, network.ID, operator, identityKey}, nil
+	return &Keys{network, network.GetRosterID(), operator, identityKey}, nil
 }
 
 // Operator returns the signer's roster index.
@@ -43,7 +43,7 @@ func (k *Keys) Operator() int { return k.operator }
 
 // Sign implements Signer.
 func (k *Keys) Sign(statement protocol.Statement) protocol.Signature {
-	message := statement.EncodeMessage(k.networkID, k.operator)
+	message := statement.EncodeMessage(k.rosterID, k.operator)
 	return protocol.Signature{Operator: k.operator, Bytes: protocol.SignatureBytes(ed25519.Sign(k.identityKey, message))}
 }
 

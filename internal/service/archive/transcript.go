@@ -150,7 +150,7 @@ func (a *Archive) addManifest(stored *record) error {
 	if err := a.addFile(stored, protocol.HeaderFile, stored.Round.SignedHeader.Encode()); err != nil {
 		return err
 	}
-	manifest := roundrecord.NewManifest(a.config.Network.ID, stored.Round.Round, stored.Files)
+	manifest := roundrecord.NewManifest(a.config.Network, stored.Round.Round, stored.Files)
 	manifest.Version = max(stored.TranscriptVersion, 1)
 	manifest.Signature = a.config.Signer.Sign(manifest.Statement())
 	return a.addFile(stored, protocol.ManifestFile, manifest.Encode())

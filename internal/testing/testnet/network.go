@@ -67,14 +67,10 @@ func NewWithMarker(lastMarker protocol.Marker, operatorCount int, options ...fun
 	n.GenesisTime, n.RoundDuration, n.MinRoundSize = time.Now().UTC().Truncate(time.Millisecond), 30*time.Second, 1
 	n.Issuers, n.IssuerKey = []protocol.PublicKey{issuer}, issuerKey
 	for index := 1; index <= operatorCount; index++ {
-		identity, identityKey := GenerateSigningKey()
-		shareKey := cryptotest.Must(ecdh.X25519().GenerateKey(rand.Reader))
+		operator, identityKey, shareKey := generateOperator(fmt.Sprintf("operator-%d", index))
+		operator.Index = index
 		n.IdentityKeys, n.ShareKeys = append(n.IdentityKeys, identityKey), append(n.ShareKeys, shareKey)
-		name := fmt.Sprintf("operator-%d", index)
-		n.Operators = append(n.Operators, protocol.Operator{
-			Index: index, Name: name, APIURL: "https://" + name + ".invalid", PeerAddress: name + ".invalid:7101",
-			IdentityKey: identity, ShareKey: protocol.PublicKey(shareKey.PublicKey().Bytes()),
-		})
+		n.Operators = append(n.Operators, operator)
 	}
 	for _, applyOption := range options {
 		applyOption(&n.NetworkProposal)

@@ -21,7 +21,7 @@ func (n *Network) RotateKey(expiryRound uint64) (*Network, protocol.Amendment) {
 	rotated.setKey(rotated.createDealings())
 	rotated.KeyID = rotated.JointKey.ComputeID(n.ID)
 	rotated.Encryptor = cryptotest.Must(protocol.NewEpochEncryptor(n.Network, rotated.JointKey))
-	change := protocol.KeyChange{ID: rotated.KeyID, Parent: n.KeyID, Roster: n.ID}
+	change := protocol.KeyChange{ID: rotated.KeyID, Parent: n.KeyID, Roster: n.GetRosterID()}
 	return rotated, n.ApproveAmendment(protocol.Amendment{ExpiryRound: expiryRound, Key: change})
 }
 

@@ -187,7 +187,7 @@ func (n *Network) SignManifest(directory fstest.MapFS, round uint64) {
 	for name, file := range directory {
 		entries = append(entries, roundrecord.NewManifestEntry(name, file.Data))
 	}
-	manifest := roundrecord.NewManifest(n.ID, round, entries)
+	manifest := roundrecord.NewManifest(n.Network, round, entries)
 	manifest.Signature = n.GetKeys(Publisher).Sign(manifest.Statement())
 	directory[protocol.ManifestFile] = &fstest.MapFile{Data: manifest.Encode()}
 }
