@@ -344,6 +344,8 @@ components:
         next_key_id: {$ref: "#/components/schemas/Bytes32"}
         next_key_first_label: {$ref: "#/components/schemas/RoundNumber"}
         key_lost: {type: boolean}
+        roster_id: {$ref: "#/components/schemas/Bytes32"}
+        next_roster_id: {$ref: "#/components/schemas/Bytes32"}
         header_hash: {$ref: "#/components/schemas/Bytes32"}
         signatures: {type: array, items: {$ref: "#/components/schemas/Signature"}}
     Round:
@@ -475,6 +477,20 @@ components:
         amendments: {type: array, items: {$ref: "#/components/schemas/AdoptedAmendment"}}
         header: {$ref: "#/components/schemas/SignedHeader"}
         keys: {type: array, items: {$ref: "#/components/schemas/JointKey"}, description: "The keys that `header` names, except for the network's first key."}
+        rosters: {type: array, items: {$ref: "#/components/schemas/RosterChange"}, description: "Every roster change that `header` or an earlier header has adopted. Verify them before `header`."}
+    RosterChange:
+      type: object
+      required: [roster, header]
+      properties:
+        roster: {$ref: "#/components/schemas/Roster"}
+        header: {$ref: "#/components/schemas/SignedHeader"}
+    Roster:
+      type: object
+      required: [parent, threshold, operators]
+      properties:
+        parent: {$ref: "#/components/schemas/Bytes32"}
+        threshold: {type: integer}
+        operators: {type: array, items: {$ref: "#/components/schemas/Operator"}}
     KeyStatus:
       description: The operator's view of the encryption keys. Absent unless the network has key epochs.
       type: object
@@ -532,6 +548,7 @@ components:
         final_round: {$ref: "#/components/schemas/RoundNumber"}
         successor: {$ref: "#/components/schemas/Bytes32"}
         key: {$ref: "#/components/schemas/KeyChange"}
+        roster: {$ref: "#/components/schemas/Roster"}
         approvals: {type: array, items: {$ref: "#/components/schemas/Signature"}}
     AddressChange:
       type: object
@@ -583,11 +600,12 @@ components:
       required: [network_id, operator, version, kernel, state, time, open_round, open_round_size, next_cutoff, latest_round, rounds, peers, evidence_count, disk_free_bytes]
       properties:
         network_id: {$ref: "#/components/schemas/Bytes32"}
+        roster_id: {$ref: "#/components/schemas/Bytes32"}
         operator: {$ref: "#/components/schemas/OperatorIndex"}
         version: {type: string}
         kernel: {type: string}
         state: {type: string, enum: [ready, recovering, no_quorum, halted]}
-        reason: {type: string, description: "Why the state is not ready: catching_up, data_lost, abstaining, no_quorum, forked, disk_full, storage_failed, job_failed, no_workers, no_key_share, round_stalled or wrong_clock. Later releases may add values."}
+        reason: {type: string, description: "Why the state is not ready: catching_up, data_lost, abstaining, no_quorum, forked, disk_full, storage_failed, job_failed, no_workers, no_key_share, retired, round_stalled or wrong_clock. Later releases may add values."}
         detail: {type: string, description: "The reason as a sentence for people."}
         failure_margin: {type: integer, description: "The ready operators that this one knows of, minus the quorum. In the state no_quorum, a peer that is heard and has no fault of its own counts as ready. Slow operators lower it, but not below 0."}
         observed_slow: {type: array, items: {$ref: "#/components/schemas/OperatorIndex"}, description: "The peers whose links to this operator are slow or lossy, and this operator if its own machine is slow. Absent if empty."}

@@ -35,6 +35,7 @@ const (
 	UnreadyWrongClock    UnreadyReason = "wrong_clock"    // Its clock is over a minute from those of most peers.
 	UnreadyNoWorkers     UnreadyReason = "no_workers"     // It has a pool, and none of its workers can work.
 	UnreadyNoKeyShare    UnreadyReason = "no_key_share"   // It has lost its share, and still takes submissions.
+	UnreadyRetired       UnreadyReason = "retired"        // It has left the roster, and serves only its archive.
 	// UnreadyPartlyConnected occurs only in a PeerStatus: that peer lacks a link to another ready operator.
 	UnreadyPartlyConnected UnreadyReason = "partly_connected"
 )
@@ -42,10 +43,12 @@ const (
 // Status is one operator's view of the network, the body of GET /v1/status.
 type Status struct {
 	NetworkID protocol.Hash `json:"network_id"`
-	Operator  int           `json:"operator"`
-	Version   string        `json:"version"`
-	Kernel    string        `json:"kernel"`
-	State     State         `json:"state"`
+	// RosterID is the roster to which Operator and all other indexes refer, or zero for that of the network file.
+	RosterID protocol.Hash `json:"roster_id,omitzero"`
+	Operator int           `json:"operator"`
+	Version  string        `json:"version"`
+	Kernel   string        `json:"kernel"`
+	State    State         `json:"state"`
 	// Reason and Detail are set unless State is StateReady. Detail is untrusted text for people.
 	Reason UnreadyReason `json:"reason,omitempty"`
 	Detail string        `json:"detail,omitempty"`
