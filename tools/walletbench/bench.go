@@ -167,7 +167,9 @@ func (b *bench) publishRound(ctx context.Context) (charges chargeResult, inputCo
 		return charges, 0, err
 	}
 	log.Print(charges)
-	if !b.isReused {
+	if *repeatCount == 0 {
+		return charges, *rowCount, nil
+	} else if !b.isReused {
 		for _, result := range petrel.SubmitAll(ctx, submissions) {
 			if result.Err != nil {
 				return charges, 0, result.Err

@@ -39,7 +39,7 @@ var (
 	)
 	backendName  = pflag.String("backend", "go", "the back end to time: go or typescript")
 	processCount = pflag.Int("backend-processes", 1, "the number of processes of the TypeScript back end")
-	repeatCount  = pflag.Int("repeat", 1, "the number of times to run the verification and each worker")
+	repeatCount  = pflag.Int("repeat", 1, "the number of runs of the verification and each worker; 0 times only the back end")
 	callerCount  = pflag.Int("callers", 4000, "the most requests that the back end has open")
 	requestRate  = pflag.Int(
 		"rate",
@@ -89,10 +89,10 @@ func main() {
 		err = fmt.Errorf("--backend is %q, expected go or typescript", *backendName)
 	case *roundNumber != 1 && *networkPath == "":
 		err = errors.New("--round needs --network")
-	case pflag.NArg() > 0 || len(*workerNames) == 0 || min(*rowCount, *repeatCount, *callerCount, *processCount) < 1 ||
-		*databaseDelay < 0:
-		err = errors.New("expected no argument, a --worker, and positive values of --rows, --repeat, --callers " +
-			"and --backend-processes")
+	case pflag.NArg() > 0 || len(*workerNames) == 0 || min(*rowCount, *callerCount, *processCount) < 1 ||
+		*databaseDelay < 0 || *repeatCount < 0:
+		err = errors.New("expected no argument, a --worker, positive values of --rows, --callers " +
+			"and --backend-processes, and no negative --repeat or --database-delay")
 	default:
 		err = runBenchmark(ctx)
 	}
@@ -135,15 +135,19 @@ func runBenchmark(ctx context.Context) (err error) {
 			result.Runs = append(result.Runs, run)
 		}
 	}
-	median := findMedianRun(result.Runs, (*workerNames)[0])
-	result.VerifySeconds = findMedianRun(result.Runs, verifierName).Seconds
-	result.SettleSeconds, result.PaidCount = median.Seconds, median.PaidCount
+	if *repeatCount > 0 {
+		median := findMedianRun(result.Runs, (*workerNames)[0])
+		result.VerifySeconds = findMedianRun(result.Runs, verifierName).Seconds
+		result.SettleSeconds, result.PaidCount = median.Seconds, median.PaidCount
+	}
 	return printReport(result)
 }
 
 func printReport(r report) error {
 	if *printsJSON {
 		return json.NewEncoder(os.Stdout).Encode(r)
+	} else if len(r.Runs) == 0 {
+		return nil // The log has the back end's result.
 	}
 	_, err := fmt.Printf(
 		"%d rows, %s kernel, database round trip %v\n%v\n"+
