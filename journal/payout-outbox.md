@@ -73,7 +73,7 @@ one that closes a network, the first after `After`, and the first after a round 
 - **An outcome is `pending` while its refund is in the outbox.** A device that hears `expired` asks for a new charge at once, and its account must have the coins by then. The first design missed this.
 - **A payment leaves the outbox in the transaction of the wallet's function.**
 - Staged ranges that a failover has lost make the count of step 2 fail, [even if another worker has staged them again](bugs/other-workers-ranges-hide-lost-charge.md): step 1 also adds an empty
-  row to `petrel_staged_inputs`, whose `header_hash` ends in the store's random ID, and step 2 counts those.
+  row to `petrel_staged_inputs`, whose `header_hash` ends in a random ID of that pass over the round, and step 2 counts those.
 
 ## Paying
 

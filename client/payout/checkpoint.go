@@ -147,6 +147,13 @@ func (c Checkpoint) getLastConsumedRound(networkID protocol.Hash) uint64 {
 	return max(c.getLastRound(networkID), c.Closed[networkID].LastRound)
 }
 
+// isCurrent reports whether no other process has consumed a round or closed a network since c, which can have the
+// header of Options.After. The sequence alone does not show that, because a restored store counts it a second time.
+func (c Checkpoint) isCurrent(stored Checkpoint) bool {
+	return stored.Sequence == c.Sequence &&
+		(stored.Header == nil || c.Header != nil && stored.Header.HeaderHash == c.Header.HeaderHash)
+}
+
 func (c Checkpoint) checkVersion() error {
 	if c.Version > stagedCheckpointVersion {
 		return fmt.Errorf("%w: the checkpoint has version %d, expected at most %d", protocol.ErrUnsupportedVersion, c.Version, stagedCheckpointVersion)

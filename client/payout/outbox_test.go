@@ -36,6 +36,7 @@ func TestOutbox(t *testing.T) {
 		"StagedFork":            testRangesOfAnotherBranchAreNotPaid,
 		"LostRanges":            testLostRangesAreStagedAgain,
 		"RangesOfAnotherWorker": testRangesOfAnotherWorkerProveNoCharge,
+		"RangesOfAnotherLoop":   testRangesOfAnotherLoopProveNoCharge,
 		"UnrecordedInputs":      testUnrecordedInputsAreNotRefunded,
 		"MassExpiry":            testMassExpiry,
 		"UnstagedCommit":        testWrappedOutboxSettlesInOneCommit,
@@ -368,6 +369,16 @@ func testMetrics(t *testing.T, l *testLedger) {
 // A restore takes a charge and the first worker's ranges, after that worker has found every input charged. A second
 // worker stages the round again, and stops at the uncharged input. Its ranges must not let the first one pay.
 func testRangesOfAnotherWorkerProveNoCharge(t *testing.T, l *testLedger) {
+	expectLostChargeToStopLoop(t, l, l.openOutbox(), l.openOutbox())
+}
+
+func testRangesOfAnotherLoopProveNoCharge(t *testing.T, l *testLedger) {
+	outbox := l.openOutbox()
+	expectLostChargeToStopLoop(t, l, outbox, outbox)
+}
+
+// expectLostChargeToStopLoop restores the database before the commit of a loop on first, and runs one on second.
+func expectLostChargeToStopLoop(t *testing.T, l *testLedger, first, second *sqlstore.Outbox) {
 	c := l.cluster
 	submissions := l.chargeSubmissions(c, 1, 2)
 	c.PublishRound()
@@ -375,12 +386,12 @@ func testRangesOfAnotherWorkerProveNoCharge(t *testing.T, l *testLedger) {
 	c.AddSubmissions(submissions)
 	c.PublishRound()
 	lost, isRestored := newCharge(c, submissions[0]), false
-	err := l.catchUp(interceptedOutbox{StagingStore: l.openOutbox(), commit: func(commit func() error) error {
+	err := l.catchUp(interceptedOutbox{StagingStore: first, commit: func(commit func() error) error {
 		if !isRestored && l.countRows("petrel_outbox_ranges") > 0 {
 			isRestored = true
 			cryptotest.Must(l.db.Exec("DELETE FROM petrel_staged_inputs; DELETE FROM petrel_outbox_ranges"))
 			cryptotest.Must(l.db.Exec("DELETE FROM petrel_charges WHERE submission_id = $1", lost.SubmissionID.String()))
-			expectError(t, l.catchUp(l.openOutbox(), payout.Options{}), payout.ErrUnchargedInput)
+			expectError(t, l.catchUp(second, payout.Options{}), payout.ErrUnchargedInput)
 		}
 		return commit()
 	}}, payout.Options{})

@@ -10,6 +10,7 @@ import (
 	"os"
 	"sync"
 
+	"petrel.example/petrel/client"
 	"petrel.example/petrel/internal/platform/durable"
 	"petrel.example/petrel/protocol"
 )
@@ -104,6 +105,9 @@ func (g *rollbackGuard) checkContinuity(seen, stored Checkpoint) error {
 	var finding string
 	if round := seen.getLastRound(seen.NetworkID); stored.getLastConsumedRound(seen.NetworkID) < round {
 		finding = fmt.Sprintf("it had consumed round %d of network %s, and is now at round %d", round, seen.NetworkID, stored.getLastConsumedRound(seen.NetworkID))
+	} else if isOnOtherBranch(seen.Header, stored.Header) {
+		finding = fmt.Sprintf("it had consumed header %s as round %d of network %s, and now follows another branch",
+			seen.Header.HeaderHash, round, seen.NetworkID)
 	}
 	for networkID, closure := range seen.Closed {
 		if !stored.isClosed(networkID) || stored.Closed[networkID].LastRound != closure.LastRound {
@@ -116,6 +120,17 @@ func (g *rollbackGuard) checkContinuity(seen, stored Checkpoint) error {
 		return fmt.Errorf("%w: %s; check the database, and to settle those rounds again, delete %s and restart", ErrRolledBack, finding, g.path)
 	}
 	return fmt.Errorf("%w: %s; check the database, and to settle those rounds again, restart", ErrRolledBack, finding)
+}
+
+// isOnOtherBranch reports whether stored is of the round of seen or of the next, and does not continue seen.
+// No round after those two can publish an input of seen's chain again. Either header can be nil.
+func isOnOtherBranch(seen, stored *protocol.SignedHeader) bool {
+	if seen == nil || stored == nil || seen.NetworkID != stored.NetworkID {
+		return false
+	} else if stored.Round == seen.Round+1 {
+		return client.CheckHeaderLink(*seen, *stored) != nil
+	}
+	return stored.Round == seen.Round && stored.HeaderHash != seen.HeaderHash
 }
 
 func (g *rollbackGuard) loadLatest() (latest Checkpoint, err error) {

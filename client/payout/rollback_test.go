@@ -15,6 +15,9 @@ func TestRolledBackStore(t *testing.T) {
 		"DuringRun":       testRollbackDuringRun,
 		"BetweenRuns":     testRollbackBetweenRuns,
 		"LostAbandonment": testLostAbandonment,
+		"OtherBranch":     testRollbackToOtherBranch,
+		"LongerBranch":    testRollbackToLongerBranch,
+		"OtherStart":      testRollbackToOtherStart,
 	})
 }
 
@@ -86,4 +89,61 @@ func testLostAbandonment(t *testing.T, l *testLedger) {
 	l.cluster.PublishRound()
 	expectError(t, l.catchUp(payout.GuardAgainstRollback(statelessStore{l}, path), payout.Options{}), payout.ErrRolledBack)
 	l.expectEntries(1, 0, 0)
+}
+
+// interceptSecondCommit returns a store that calls change before its second commit.
+func (l *testLedger) interceptSecondCommit(change func()) payout.Store {
+	commitCount := 0
+	return interceptedStore{statelessStore{l}, func(commit func() error) error {
+		if commitCount++; commitCount == 2 {
+			change()
+		}
+		return commit()
+	}}
+}
+
+// One branch publishes the submission in round 2, and the other in round 1. The first worker has verified
+// round 2 when a restore and a second worker take the store to round 1 of the other branch.
+func testRollbackToOtherBranch(t *testing.T, l *testLedger) {
+	submissions, options := l.chargeSubmissions(l.cluster, 1, 1), payout.Options{AllowUnchargedInputs: true}
+	restoreBackup := l.createBackup()
+	l.cluster.PublishRound()
+	l.cluster.AddSubmissions(submissions)
+	l.cluster.PublishRound()
+	err := l.catchUp(l.interceptSecondCommit(func() {
+		restoreBackup()
+		fork := l.cluster.Fork(1, 2, 3)
+		fork.AddSubmissions(submissions)
+		fork.PublishRound()
+		expectError(t, l.catchUp(statelessStore{l}, options), nil)
+	}), options)
+	l.expectEntries(1, 1, 0)
+	expectError(t, err, payout.ErrRolledBack)
+}
+
+// The restored store is one round ahead of the checkpoint file, on another branch.
+func testRollbackToLongerBranch(t *testing.T, l *testLedger) {
+	guarded := payout.GuardAgainstRollback(statelessStore{l}, filepath.Join(t.TempDir(), "checkpoint.json"))
+	l.cluster.AddSubmissions(l.chargeSubmissions(l.cluster, 1, 1))
+	restoreBackup := l.createBackup()
+	l.cluster.PublishRound()
+	expectError(t, l.catchUp(guarded, payout.Options{}), nil)
+	restoreBackup()
+	fork := l.cluster.Fork(1, 2, 3)
+	fork.PublishRound()
+	fork.PublishRound()
+	expectError(t, l.catchUp(statelessStore{l}, payout.Options{}), nil)
+	expectError(t, l.catchUp(guarded, payout.Options{}), payout.ErrRolledBack)
+}
+
+// After a restore, a worker with Options.After gives round 2 the sequence that round 1 had.
+func testRollbackToOtherStart(t *testing.T, l *testLedger) {
+	restoreBackup, first := l.createBackup(), l.cluster.PublishRound().Header
+	l.cluster.AddSubmissions(l.cluster.GenerateSubmissions(2, 1))
+	l.cluster.PublishRound()
+	expectError(t, l.catchUp(l.interceptSecondCommit(func() {
+		restoreBackup()
+		expectError(t, l.catchUp(statelessStore{l}, payout.Options{AllowUnchargedInputs: true, After: &first}), nil)
+	}), payout.Options{AllowUnchargedInputs: true}), nil)
+	l.expectEntries(0, 1, 0)
 }

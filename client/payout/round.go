@@ -17,6 +17,7 @@ import (
 type preparedRound struct {
 	outputs      []client.Output         // Of a round that is not staged.
 	unchargedIDs []protocol.SubmissionID // Of a staged round: the inputs that had no pending charge.
+	stagingID    string                  // Of the ranges in which unchargedIDs were found.
 }
 
 // roundSource verifies one round. Each call is a new attempt.
@@ -87,7 +88,8 @@ func (w *worker) settleRound(round roundContent, next Checkpoint, pending []Char
 	settlement.OtherPublications = slices.Clone(round.backfill)
 	unchargedIDs := round.unchargedIDs
 	if round.isStaged {
-		settlement.IsStaged, settlement.Checkpoint.Version = true, stagedCheckpointVersion
+		settlement.IsStaged, settlement.StagingID = true, round.stagingID
+		settlement.Checkpoint.Version = stagedCheckpointVersion
 	} else {
 		unchargedIDs = settlement.classifyCharges(pending, round.inputIDs)
 	}

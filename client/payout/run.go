@@ -290,7 +290,7 @@ func (w *worker) commitSettlement(ctx context.Context, source *client.Client, co
 	settleIfCurrent := func(stored Checkpoint, pending []Charge) (_ *Settlement, err error) {
 		// recordStart keeps the sequence. It passes no source, and may correct the start.
 		startID, recordedStart := stored.getPendingStart()
-		if charges = pending; stored.Sequence != w.checkpoint.Sequence {
+		if charges = pending; !w.checkpoint.isCurrent(stored) {
 			return nil, errReloadCheckpoint
 		} else if source != nil && recordedStart != 0 && recordedStart != w.checkpoint.StartedAfter[startID] {
 			return nil, fmt.Errorf("%w: another worker has since recorded round %d as Options.After", ErrEarlierInput, recordedStart)

@@ -3,6 +3,7 @@ package payout
 import (
 	"cmp"
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"slices"
@@ -31,7 +32,9 @@ var ErrRangesLost = errors.New("the store has lost staged ranges")
 
 // Range is a part of a round's two lists, which match its header. Each list is sorted on its own.
 type Range struct {
-	Header     protocol.Header
+	Header protocol.Header
+	// StagingID is random, and names one pass of one loop over the round's ranges.
+	StagingID  string
 	FirstIndex int
 	InputIDs   []protocol.SubmissionID
 	Payloads   []byte // protocol.PayloadSize bytes for each input.
@@ -45,7 +48,8 @@ type StagingStore interface {
 	Store
 	// StageRange stores a range, which has no effect until a Settlement of its header with IsStaged is committed.
 	// It returns the inputs that have no pending charge. It is called concurrently, and can be repeated.
-	// The commit must fail with ErrRangesLost if the database has lost this call, even if another worker has repeated it.
+	// The commit must fail with ErrRangesLost if the database has lost a call with the settlement's StagingID,
+	// even if a call with another StagingID has stored that range again.
 	StageRange(ctx context.Context, staged Range) (unchargedIDs []protocol.SubmissionID, err error)
 	// CommitBounded is Commit, but passes at most maxChargeCount pending charges: those that the stored checkpoint's
 	// round has decided and, if there is room, one of another network. Its settlement closes no network.
@@ -76,7 +80,8 @@ func (w *worker) prepareRound(
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	err = source.ScanVerifiedRound(ctx, header, func(scanContext context.Context, lists transcript.Lists) (err error) {
-		round.unchargedIDs, err = w.stageLists(scanContext, header, lists)
+		round.stagingID = rand.Text()
+		round.unchargedIDs, err = w.stageLists(scanContext, header, round.stagingID, lists)
 		if err != nil && scanContext.Err() == nil {
 			cancel(fmt.Errorf("cannot stage round %d: %w", header.Round, err))
 		}
@@ -88,6 +93,7 @@ func (w *worker) prepareRound(
 func (w *worker) stageLists(
 	ctx context.Context,
 	header protocol.Header,
+	stagingID string,
 	lists transcript.Lists,
 ) ([]protocol.SubmissionID, error) {
 	unchargedIDs := make([][]protocol.SubmissionID, (header.InputCount+RangeSize-1)/RangeSize)
@@ -98,7 +104,7 @@ func (w *worker) stageLists(
 			if err := groupContext.Err(); err != nil {
 				return err
 			}
-			staged := Range{Header: header, FirstIndex: index * RangeSize}
+			staged := Range{Header: header, StagingID: stagingID, FirstIndex: index * RangeSize}
 			staged.InputIDs, staged.Payloads, err = lists.ReadRange(
 				staged.FirstIndex,
 				min(RangeSize, header.InputCount-staged.FirstIndex),

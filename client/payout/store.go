@@ -66,6 +66,8 @@ type Settlement struct {
 	Header *protocol.SignedHeader
 	// IsStaged says that the ranges of Header in a StagingStore take the place of Outputs and Published.
 	IsStaged bool
+	// StagingID is that of those ranges.
+	StagingID string
 	// Outputs are the payloads to pay. Equal payloads are separate withdrawals.
 	Outputs []client.Output
 	// Published lists the charges whose submissions are the round's inputs.

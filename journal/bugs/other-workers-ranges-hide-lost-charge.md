@@ -7,10 +7,10 @@ A second worker staged the round again, and stopped at the uncharged input. The 
 
 **Cause.** Release 0.4.0 looked at the charges in the commit. The outbox does so earlier, and the commit only counted the ranges, whoever had written them.
 
-**Fix.** With each range, a store writes an empty row under a random ID of its own, and its commit counts those. A database that has them also has the charges that it saw.
+**Fix.** With each range, the store writes an empty row under a random ID, which the loop draws for each pass over a round, and the commit counts those. A database that has them also has the charges that it saw.
 Input rows of its own for each store would need no marker, but a worker that restarts at an uncharged input would add 70 bytes a row each time.
-Two loops that share one store object still share its markers.
+The first fix drew the ID once for each store object. Two loops on one object then shared the markers, and paid in the same way, in both SDKs.
 
 **Cost.** One statement in the commit, and one row for each 1,000 inputs.
 
-**Test.** `payout.TestOutbox`, case `RangesOfAnotherWorker`, and the same case in `payout-outbox.test.js`.
+**Test.** `payout.TestOutbox`, cases `RangesOfAnotherWorker` and `RangesOfAnotherLoop`, and the same cases in `payout-outbox.test.js`.

@@ -59,5 +59,4 @@ The books balanced after 66 failovers during 1,979 charges. With 20,001 payments
 | A charge is added between the staging and the commit of an allowed uncharged input | The commit's upsert waits for it, and marks it published. |
 | After a restore, an abandonment gives the checkpoint a stale worker's `sequence` | The guard compares the consumed round as well. |
 
-Left: a restore, a fork and `AllowUnchargedInputs` together. The guard compares round numbers and not headers, so a stale worker could continue its branch on a store that another has taken to the same round of the other branch.
-Without that option, a repeated input stops it.
+The review also suspected [a restore together with a fork and `AllowUnchargedInputs`](../bugs/restore-to-other-branch.md). That was later reproduced and fixed.

@@ -63,7 +63,8 @@ func (s unguardedStore) StageRange(
 	err = s.runBulkUpdate(ctx, func(tx *sql.Tx) error {
 		_, err := tx.ExecContext(ctx,
 			"INSERT INTO petrel_staged_inputs VALUES ($1, $2, $3, 0, $4), ($1, $5, $3, 0, '') ON CONFLICT DO NOTHING",
-			staged.Header.Round, staged.Header.Hash().String(), staged.FirstIndex, ids, s.formatMarkerKey(staged.Header))
+			staged.Header.Round, staged.Header.Hash().String(), staged.FirstIndex, ids,
+			formatMarkerKey(staged.Header, staged.StagingID))
 		if err != nil {
 			return err
 		} else if err := insertOutputRange(ctx, tx, staged); err != nil {
@@ -85,17 +86,17 @@ func (s unguardedStore) StageRange(
 	return unchargedIDs, err
 }
 
-// formatMarkerKey returns the header_hash of the empty rows that this store adds to petrel_staged_inputs, one with
-// each range. A database that still has them also has the charges that StageRange saw. The ranges do not show that:
-// after a restore, another worker can have staged them again, and found a charge missing.
-func (s *Store) formatMarkerKey(header protocol.Header) string {
-	return header.Hash().String() + ":" + s.instanceID
+// formatMarkerKey returns the header_hash of the empty rows that StageRange adds to petrel_staged_inputs, one with
+// each range. A database that still has them also has the charges that those calls saw. The ranges do not show that:
+// after a restore, another loop can have staged them again, and found a charge missing.
+func formatMarkerKey(header protocol.Header, stagingID string) string {
+	return header.Hash().String() + ":" + stagingID
 }
 
-func (s *Store) checkMarkers(ctx context.Context, tx *sql.Tx, header protocol.Header) error {
+func checkMarkers(ctx context.Context, tx *sql.Tx, header protocol.Header, stagingID string) error {
 	var count int64
 	err := tx.QueryRowContext(ctx, "SELECT count(*) FROM petrel_staged_inputs WHERE round = $1 AND header_hash = $2",
-		header.Round, s.formatMarkerKey(header)).Scan(&count)
+		header.Round, formatMarkerKey(header, stagingID)).Scan(&count)
 	return cmp.Or(err, checkRangeCount("this worker", count, header, header.InputCount))
 }
 
@@ -160,7 +161,7 @@ func (s *Store) queuePayments(ctx context.Context, tx *sql.Tx, settlement *payou
 		stagedCount := 0
 		if settlement.IsStaged && header.InputCount > 0 {
 			stagedCount = header.InputCount
-			if err := s.checkMarkers(ctx, tx, header.Header); err != nil {
+			if err := checkMarkers(ctx, tx, header.Header, settlement.StagingID); err != nil {
 				return err
 			}
 		}

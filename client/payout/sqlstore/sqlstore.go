@@ -8,7 +8,6 @@ package sqlstore
 
 import (
 	"context"
-	"crypto/rand"
 	"database/sql"
 	"errors"
 
@@ -26,10 +25,9 @@ type ApplyFunc func(ctx context.Context, tx *sql.Tx, settlement *payout.Settleme
 
 // Store is safe for concurrent use, also by several processes on one database.
 type Store struct {
-	db         *sql.DB
-	dialect    Dialect
-	apply      ApplyFunc
-	instanceID string // Random.
+	db      *sql.DB
+	dialect Dialect
+	apply   ApplyFunc
 	// writePayments makes the payments and refunds of a settlement. It is nil in a store that only adds charges.
 	writePayments  ApplyFunc
 	writerSlot     *semaphore.Weighted
@@ -48,7 +46,7 @@ func Open(ctx context.Context, db *sql.DB, dialect Dialect, apply ApplyFunc) (*S
 		return nil, errors.New("dialect is the zero value, expected sqlstore.SQLite or sqlstore.PostgreSQL")
 	}
 	s := &Store{db: db, dialect: dialect, apply: apply, writerSlot: semaphore.NewWeighted(1),
-		instanceID: rand.Text(), chargeDuration: newChargeHistogram()}
+		chargeDuration: newChargeHistogram()}
 	if apply != nil {
 		s.writePayments = s.applySettlement
 	}

@@ -30,6 +30,25 @@ async function crashBeforeRecording(ledger) {
   return { ...round, unsentIds };
 }
 
+/** Restores the database before the commit of a loop on the ledger's store, and runs a loop on `otherStore`. */
+async function expectLostChargeToStopLoop(ledger, otherStore) {
+  const { net, store, database } = ledger;
+  const { ids } = await publishChargedRound(ledger, 2);
+  let isRestored = false;
+  async function commit(settle, maxChargeCount) {
+    if (!isRestored) {
+      isRestored = true;
+      for (const rows of ["staged_inputs", "outbox_ranges", `charges WHERE submission_id = '${ids[0]}'`]) {
+        await database.runTransaction((query) => query(`DELETE FROM petrel_${rows}`));
+      }
+      await assert.rejects(settleRounds(net.createClient(), otherStore, 1), { code: "uncharged_input" });
+    }
+    await store.commit(settle, maxChargeCount);
+  }
+  await assert.rejects(settleRounds(net.createClient(), replaceMethods(store, { commit }), 1), { code: "uncharged_input" });
+  await store.payDue(() => assert.fail("the round is payable"));
+}
+
 const outboxTests = {
   async "a refused payload holds up no other, and is offered again"(ledger) {
     const { net, store, database } = ledger;
@@ -110,22 +129,11 @@ const outboxTests = {
   },
 
   async "the ranges of another worker do not hide a charge that a restore has lost"(ledger) {
-    const { net, store, database } = ledger;
-    const { ids } = await publishChargedRound(ledger, 2);
-    let isRestored = false;
-    async function commit(settle, maxChargeCount) {
-      if (!isRestored) {
-        isRestored = true;
-        for (const rows of ["staged_inputs", "outbox_ranges", `charges WHERE submission_id = '${ids[0]}'`]) {
-          await database.runTransaction((query) => query(`DELETE FROM petrel_${rows}`));
-        }
-        const otherStore = await SqlOutbox.open(database);
-        await assert.rejects(settleRounds(net.createClient(), otherStore, 1), { code: "uncharged_input" });
-      }
-      await store.commit(settle, maxChargeCount);
-    }
-    await assert.rejects(settleRounds(net.createClient(), replaceMethods(store, { commit }), 1), { code: "uncharged_input" });
-    await store.payDue(() => assert.fail("the round is payable"));
+    await expectLostChargeToStopLoop(ledger, await SqlOutbox.open(ledger.database));
+  },
+
+  async "the ranges of another loop on the same store object do not hide a lost charge"(ledger) {
+    await expectLostChargeToStopLoop(ledger, ledger.store);
   },
 
   async "an abandonment refunds no paid charge that is still pending"(ledger) {

@@ -7,8 +7,9 @@ import pg from "pg";
 import { Client } from "../dist/index.js";
 import { CheckpointFile } from "../dist/node/index.js";
 import { abandonNetwork, guardAgainstRollback, PayoutError, SqlStore, wrapPostgres } from "../dist/payout/index.js";
+import { countRows } from "./support/books.js";
 import { recordSettlement, testOnEachDatabase } from "./support/ledger.js";
-import { advanceClock, createTemporaryDirectory, decodePayload, dropConnection, limitToPaths, startNetwork, startServer } from "./support/network.js";
+import { advanceClock, createTemporaryDirectory, decodePayload, dropConnection, encodePayload, limitToPaths, startNetwork, startServer } from "./support/network.js";
 
 /** Returns a function that takes the database back to its present state. */
 async function createBackup(database) {
@@ -35,6 +36,50 @@ const ledgerTests = {
     const intercept = (commit) => (++commitCount === 2 ? restoreBackup().then(commit) : commit());
     await assert.rejects(ledger.runWorker(2, { target: createStatelessStore(database), intercept }), { code: "rolled_back" });
     await ledger.expectEntries([], [], ["a"]);
+  },
+
+  async "a running worker stops at a restored database on another branch"({ net, database, ...ledger }) {
+    const charge = await ledger.chargeWithdrawal("a", 1);
+    const forked = await net.signHeader({ ...(await net.publishRound()), output_root: "11".repeat(32) });
+    await charge.submit();
+    await net.publishRound();
+    const target = createStatelessStore(database);
+    // The other branch has paid the submission in round 1.
+    const consumeOtherBranch = () => target.commit((stored, pending) => ({
+      header: forked, outputs: [{ payload: encodePayload("a") }], published: pending, expired: [], otherPublications: [],
+      closesNetwork: false, checkpoint: { ...stored, header: forked },
+    }));
+    let commitCount = 0;
+    const intercept = (commit) => (++commitCount === 2 ? consumeOtherBranch().then(commit) : commit());
+    const error = await ledger.runWorker(2, { target, intercept, allowUnchargedInputs: true }).catch((error) => error);
+    await ledger.expectEntries(["a"], []);
+    assert.equal(error?.code, "rolled_back");
+  },
+
+  async "a guard stops at a restored database that is one round ahead on another branch"({ net, database, ...ledger }) {
+    const restoreBackup = await createBackup(database);
+    const [target, header] = [createStatelessStore(database), await net.publishRound()];
+    const guarded = guardAgainstRollback(target);
+    const checkpoint = { version: 1, sequence: 1, network_id: header.network_id };
+    checkpoint.header = await net.signHeader({ ...header, output_root: "11".repeat(32) });
+    await guarded.commit(() => ({ outputs: [], published: [], expired: [], otherPublications: [], checkpoint }));
+    await restoreBackup();
+    await net.publishRound();
+    await ledger.runWorker(2, { target });
+    await assert.rejects(guarded.loadCheckpoint(), { code: "rolled_back" });
+  },
+
+  async "a worker notices a restored database with its sequence and a later round"({ net, database, ...ledger }) {
+    const restoreBackup = await createBackup(database);
+    const after = await net.publishRound();
+    await net.publishRound(["a"]);
+    await net.publishRound();
+    const options = { target: createStatelessStore(database), allowUnchargedInputs: true };
+    const restartAfter = () => restoreBackup().then(() => ledger.runWorker(1, { ...options, after }));
+    let commitCount = 0;
+    const intercept = (commit) => (++commitCount === 2 ? restartAfter().then(commit) : commit());
+    await ledger.runWorker(2, { ...options, intercept });
+    assert.equal(await countRows(database, "entries"), 1);
   },
 
   async "a store and a file remember a lost round and a lost abandonment"({ t, net, database, store, ...ledger }) {

@@ -53,6 +53,15 @@ export interface Closure {
   successor?: Hex;
 }
 
+/**
+ * Reports whether no other process has consumed a round or closed a network since `checkpoint`, which can have the
+ * header of the option `after`. The sequence alone does not show that, because a restored store counts it a second time.
+ */
+export function isCheckpointCurrent(checkpoint: Checkpoint, stored: Checkpoint | undefined): boolean {
+  const { sequence, header } = restoreCheckpoint(stored);
+  return sequence === checkpoint.sequence && (!header || header.header_hash === checkpoint.header?.header_hash);
+}
+
 /** Returns `stored` after checking its version, or else the checkpoint before the first commit. */
 export function restoreCheckpoint(stored: Checkpoint | undefined): Checkpoint {
   if (stored) checkRange("the checkpoint's version", stored.version, 1, STAGED_CHECKPOINT_VERSION);

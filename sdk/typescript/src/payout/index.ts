@@ -15,5 +15,5 @@ export { type Backlog, type PaymentOptions, SqlOutbox } from "./sql-outbox.js";
 export type { MakePayments } from "./sql-payer.js";
 export type { Payments } from "./sql-payment-rows.js";
 export { type ApplySettlement, SqlStore } from "./sql-store.js";
-export type { Charge, PayoutStore, Publication, Settle, Settlement, Staging } from "./store.js";
+export type { Charge, PayoutStore, Publication, Settle, Settlement, StagedRange, Staging } from "./store.js";
 export { isLabelBeforeStart, isLabelUnrecorded } from "./unread.js";

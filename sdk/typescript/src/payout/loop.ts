@@ -4,7 +4,7 @@ import type { Client } from "../client/client.js";
 import { ForkError, SuccessorError } from "../client/errors.js";
 import { describeUntrustedIssuer, parseTrustedIssuers } from "../client/trusted-issuers.js";
 import { check, type Header, headerSchema, type Hex } from "../protocol/index.js";
-import { appendRound, type Checkpoint, describeUnreachableNetwork, getLastRound, getPendingStart, isLastRound, restoreCheckpoint, selectNetwork, startNetwork } from "./checkpoint.js";
+import { appendRound, type Checkpoint, describeUnreachableNetwork, getLastRound, getPendingStart, isCheckpointCurrent, isLastRound, restoreCheckpoint, selectNetwork, startNetwork } from "./checkpoint.js";
 import { PayoutError } from "./errors.js";
 import type { PayoutOptions } from "./options.js";
 import { guardAgainstRollback } from "./rollback.js";
@@ -56,7 +56,7 @@ async function recordStart(client: Client, store: PayoutStore, stored: Checkpoin
   if (start && !header) throw new PayoutError("earlier_input", `the store starts after round ${start.round} of network ${start.networkId} and has consumed no round yet, so set the option after`);
   if ((stored.started_after?.[network_id] ?? 0) === (started_after?.[network_id] ?? 0)) return true;
   return tryCommit(store, (current) => {
-    if (restoreCheckpoint(current).sequence !== stored.sequence) throw new CommitConflict();
+    if (!isCheckpointCurrent(stored, current)) throw new CommitConflict();
     return { outputs: [], published: [], expired: [], otherPublications: [], closesNetwork: false, checkpoint: { ...stored, started_after } };
   }).catch((error: unknown) => waitIfBusy(client, error, signal).then(() => false));
 }
@@ -90,7 +90,7 @@ async function followNetwork(source: Client, store: PayoutStore, start: Checkpoi
       options.signal?.throwIfAborted();
       try {
         const isCommitted = await tryCommit(store, (stored, pending) => {
-          if (restoreCheckpoint(stored).sequence !== previous.sequence) throw new CommitConflict();
+          if (!isCheckpointCurrent(previous, stored)) throw new CommitConflict();
           const recordedStart = getPendingStart(restoreCheckpoint(stored)); // recordStart keeps the sequence.
           if (recordedStart && recordedStart.round !== previous.started_after?.[recordedStart.networkId]) {
             throw new PayoutError("earlier_input", `another worker has since recorded round ${recordedStart.round} as the option after`);

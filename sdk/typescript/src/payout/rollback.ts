@@ -22,7 +22,14 @@ function describeLostSettlement(seen: Checkpoint, stored: Checkpoint): string | 
     if (stored.closed?.[networkId]?.last_round !== closure?.last_round) return `it had closed network ${networkId} after round ${closure?.last_round}`;
   }
   if (!seen.header) return undefined;
-  const { network_id, round } = seen.header;
+  const { network_id, round, header_hash } = seen.header;
+  // No round after these two can publish an input of the chain of `seen` again.
+  const { header } = stored;
+  const storedHash = header?.network_id === network_id &&
+    { [header.round]: header.header_hash, [header.round - 1]: header.previous_header_hash }[round];
+  if (storedHash && storedHash !== header_hash) {
+    return `it had consumed header ${header_hash} as round ${round} of network ${network_id}, and now follows another branch`;
+  }
   const storedRound = getLastConsumedRound(stored, network_id);
   return storedRound < round ? `it had consumed round ${round} of network ${network_id}, and is now at round ${storedRound}` : undefined;
 }

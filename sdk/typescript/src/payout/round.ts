@@ -14,6 +14,7 @@ interface RoundContent {
   header: Header;
   /** The store holds the round's ranges. `outputs` is then empty, and `inputIds` has only the uncharged inputs. */
   isStaged?: boolean;
+  stagingId?: string;
   inputIds: SubmissionId[];
   outputs: Output[];
   /** If it is set, only the header's signatures vouch for `outputs`. */
@@ -31,8 +32,8 @@ export async function fetchRound(
   try {
     const streamRanges: RangeSource = (signal) => streamVerifiedRanges(source, header, verifyRound, signal);
     if (!staging) return await retryRequest(() => collectRanges(header, streamRanges(signal)));
-    const inputIds = await retryRequest(() => stageRanges(source, staging, header, streamRanges, signal));
-    return { header, isStaged: true, inputIds, outputs: [] };
+    const staged = await retryRequest(() => stageRanges(source, staging, header, streamRanges, signal));
+    return { header, isStaged: true, stagingId: staged.stagingId, inputIds: staged.unchargedIds, outputs: [] };
   } catch (error) {
     if (!(error instanceof AuditError && error.failureClass === "pruned")) throw error;
     const advice = "or list it in payPrunedRounds to pay it without its proofs";
@@ -76,7 +77,7 @@ async function collectRanges(header: Header, ranges: AsyncIterable<RoundRange>):
 
 /** Returns the settlement of a round, or throws the reason why `options` do not allow one. */
 export function settleRound(
-  { header, isStaged, inputIds, outputs, prunedError, backfill = [] }: RoundContent,
+  { header, isStaged, stagingId, inputIds, outputs, prunedError, backfill = [] }: RoundContent,
   checkpoint: Checkpoint, pending: Charge[], options: PayoutOptions,
 ): Settlement {
   const { network_id: networkId, round } = header;
@@ -102,5 +103,5 @@ export function settleRound(
     }
     checkpoint = addException(checkpoint, header, "paid_uncharged");
   }
-  return { ...settlement, isStaged, outputs, otherPublications: backfill.concat(Array.from(unchargedIds, (id) => ({ networkId, id, round }))), checkpoint };
+  return { ...settlement, isStaged, stagingId, outputs, otherPublications: backfill.concat(Array.from(unchargedIds, (id) => ({ networkId, id, round }))), checkpoint };
 }

@@ -33,9 +33,8 @@ export interface Backlog {
  * the wallet in batches. runPayoutLoop writes a round to it in ranges, while it verifies the proofs.
  */
 export class SqlOutbox extends SqlStore {
-  readonly #instanceId = crypto.randomUUID();
   readonly staging: Staging = {
-    stageRange: (header, range) => stageRange(this.database, this.#instanceId, header, range),
+    stageRange: (header, range) => stageRange(this.database, header, range),
     recordInputs: () => recordInputs(this.database),
   };
 
@@ -43,11 +42,10 @@ export class SqlOutbox extends SqlStore {
   static override async open(database: SqlDatabase, applySettlement?: never): Promise<SqlOutbox> {
     check(applySettlement === undefined, "SqlOutbox.open takes no applySettlement: pass a function to runPayments");
     await runLocked(database, undefined, createSchema);
-    const outbox: SqlOutbox = new SqlOutbox(database, async (tx, settlement) => {
-      await queueOutputs(tx.query, outbox.#instanceId, settlement);
+    return new SqlOutbox(database, async (tx, settlement) => {
+      await queueOutputs(tx.query, settlement);
       await insertSingles(tx, { outputs: [], refunds: settlement.expired }, Date.now());
     });
-    return outbox;
   }
 
   /**

@@ -1,5 +1,5 @@
 // The staged ranges of a round, from their insertion to the status of their charges.
-import { RANGE_SIZE, type RoundRange } from "../client/follow.js";
+import { RANGE_SIZE } from "../client/follow.js";
 import { type Header, PAYLOAD_SIZE, type SubmissionId } from "../protocol/index.js";
 import { runConcurrently } from "./concurrent.js";
 import { PayoutError } from "./errors.js";
@@ -8,7 +8,7 @@ import { formatOutcomeUpdate, readCharges } from "./sql-charge-rows.js";
 import type { SqlDatabase, SqlQuery, SqlRow, SqlValue } from "./sql-database.js";
 import { RANGE_KEY } from "./sql-schema.js";
 import { IS_UNDECIDED, runBulkUpdate, type Transaction } from "./sql-statements.js";
-import type { Settlement } from "./store.js";
+import type { Settlement, StagedRange } from "./store.js";
 
 /** Selects one row of a table of ranges by the result of getRangeKey. */
 export const IS_COMMITTED_RANGE = "round = $1 AND header_hash = $2 AND first_index = $3 AND is_committed = 1";
@@ -18,23 +18,23 @@ export function getRangeKey({ round, header_hash, first_index }: SqlRow): SqlVal
 }
 
 /**
- * Returns the header_hash of the empty rows that one store adds to petrel_staged_inputs, one with each range.
- * A database that still has them also has the charges that stageRange saw. The ranges do not show that:
- * after a restore, another worker can have staged them again, and found a charge missing.
+ * Returns the header_hash of the empty rows that stageRange adds to petrel_staged_inputs, one with each range.
+ * A database that still has them also has the charges that those calls saw. The ranges do not show that:
+ * after a restore, another loop can have staged them again, and found a charge missing.
  */
-function formatMarkerKey(header: Header, instanceId: string): string {
-  return `${header.header_hash}:${instanceId}`;
+function formatMarkerKey(header: Header, stagingId: string): string {
+  return `${header.header_hash}:${stagingId}`;
 }
 
 /** Returns the inputs that have no pending charge. */
 export function stageRange(
-  database: SqlDatabase, instanceId: string, header: Header, range: RoundRange,
+  database: SqlDatabase, header: Header, range: StagedRange,
 ): Promise<SubmissionId[]> {
   const ids = JSON.stringify(range.inputIds);
   return runBulkUpdate(database, async (tx) => {
     await tx.query(
       "INSERT INTO petrel_staged_inputs VALUES ($1, $2, $3, 0, $4), ($1, $5, $3, 0, '') ON CONFLICT DO NOTHING",
-      [header.round, header.header_hash, range.firstIndex, ids, formatMarkerKey(header, instanceId)],
+      [header.round, header.header_hash, range.firstIndex, ids, formatMarkerKey(header, range.stagingId)],
     );
     await insertOutputRange(tx.query, header, range);
     const [{ count }] = await tx.query(
@@ -58,7 +58,7 @@ async function insertOutputRange(
 
 /** Makes the outputs of `settlement` payable. */
 export async function queueOutputs(
-  query: SqlQuery, instanceId: string, { header, isStaged, outputs }: Settlement,
+  query: SqlQuery, { header, isStaged, stagingId = "", outputs }: Settlement,
 ): Promise<void> {
   if (!header) return;
   for (const range of packOutputs(outputs)) await insertOutputRange(query, header, range);
@@ -66,7 +66,7 @@ export async function queueOutputs(
   if (stagedCount > 0) {
     const [{ count }] = await query(
       "SELECT count(*) AS count FROM petrel_staged_inputs WHERE round = $1 AND header_hash = $2",
-      [header.round, formatMarkerKey(header, instanceId)],
+      [header.round, formatMarkerKey(header, stagingId)],
     );
     checkRangeCount("this worker", Number(count), header, stagedCount);
   }

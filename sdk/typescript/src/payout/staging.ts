@@ -30,10 +30,11 @@ export function canStageNextRound(store: PayoutStore, checkpoint: Checkpoint): b
   return store.staging !== undefined && !hasUnknownInputs;
 }
 
-/** Resolves once the round is both valid and staged. Returns the inputs that have no pending charge. */
+/** Resolves once the round is both valid and staged. `unchargedIds` are the inputs that have no pending charge. */
 export async function stageRanges(
   client: Client, staging: Staging, header: Header, streamRanges: RangeSource, signal: AbortSignal | undefined,
-): Promise<SubmissionId[]> {
+): Promise<{ stagingId: string; unchargedIds: SubmissionId[] }> {
+  const stagingId = crypto.randomUUID();
   const unchargedIds: SubmissionId[] = [];
   let ranges: AsyncGenerator<RoundRange, void> | undefined;
   await runConcurrently(MAX_CONCURRENT_RANGES, async (failure) => {
@@ -41,11 +42,11 @@ export async function stageRanges(
     ranges ??= streamRanges(taskSignal);
     // Unlike `for await`, this reports a failure without waiting for the verdict that another task is reading.
     for (let next = await ranges.next(); !next.done; next = await ranges.next()) {
-      const range = next.value;
+      const range = { ...next.value, stagingId };
       unchargedIds.push(...(await retryWhileBusy(client, taskSignal, () => staging.stageRange(header, range))));
     }
   }).finally(() => ranges?.return());
-  return unchargedIds;
+  return { stagingId, unchargedIds };
 }
 
 /** It needs no operator. */

@@ -28,6 +28,8 @@ export interface Settlement {
   header?: Header;
   /** The staged ranges of `header` replace `outputs` and `published`. Only a store with `staging` receives it. */
   isStaged?: boolean;
+  /** That of those ranges. */
+  stagingId?: string;
   /** The payloads to pay. Equal payloads are separate withdrawals. */
   outputs: Output[];
   /** The charges whose submissions are the round's inputs. */
@@ -76,6 +78,11 @@ export interface PayoutStore {
   readonly staging?: Staging;
 }
 
+export interface StagedRange extends RoundRange {
+  /** It is random, and names one pass of one loop over the round's ranges. */
+  stagingId: string;
+}
+
 /**
  * The loop calls `stageRange` during a round's verification, commits the round, calls `recordInputs`, and commits
  * the refunds. Each commit must first do what `recordInputs` has left, because no paid charge may expire.
@@ -84,8 +91,10 @@ export interface Staging {
   /**
    * Stores a range, which has no effect until a settlement of `header` with `isStaged` is committed.
    * Returns the inputs that have no pending charge. It is called concurrently, and can be repeated.
+   * The commit must throw the PayoutError `ranges_lost` if the database has lost a call with the settlement's
+   * `stagingId`, even if a call with another `stagingId` has stored that range again.
    */
-  stageRange(header: Header, range: RoundRange): Promise<SubmissionId[]>;
+  stageRange(header: Header, range: StagedRange): Promise<SubmissionId[]>;
   /** Marks the pending charges among the inputs of the committed ranges as published. */
   recordInputs(): Promise<void>;
 }
