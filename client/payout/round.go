@@ -106,7 +106,9 @@ func (w *worker) settleRound(round roundContent, next Checkpoint, pending []Char
 		}
 		settlement.Checkpoint.addException(header.Header, ExceptionPaidPruned)
 	}
-	if len(unchargedIDs) > 0 && !w.options.AllowUnchargedInputs {
+	if w.options.UsesTokens {
+		return settlement, nil
+	} else if len(unchargedIDs) > 0 && !w.options.AllowUnchargedInputs {
 		if !w.isListed(w.options.PayUnchargedRounds, header) {
 			advice := "to pay the whole round anyway, list it in Options.PayUnchargedRounds"
 			if hasNoCharge {

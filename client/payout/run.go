@@ -39,6 +39,9 @@ type Options struct {
 	// AllowUnchargedInputs turns off ErrUnchargedInput. A stolen issuer key can then create
 	// outputs, and a store that was emptied pays every round again.
 	AllowUnchargedInputs bool
+	// UsesTokens says that the wallet pays only its own tokens, through sqlstore.TokenStore. It implies the two options
+	// above, so other wallets can share the network. The store gets no record of their inputs.
+	UsesTokens bool
 	// After is the last round that an earlier program has paid. A store without a
 	// checkpoint starts after it, and by default at round 1.
 	After *protocol.SignedHeader
@@ -78,6 +81,7 @@ type Options struct {
 // client.ErrUntrustedIssuer, ErrUnchargedInput, ErrEarlierInput, ErrAbandoned, ErrRolledBack and wire.CodePruned.
 // Calling Run again is safe after any error, even if the store could not tell whether it has committed.
 func Run(ctx context.Context, network *protocol.Network, store Store, options Options) error {
+	options.AllowAnyIssuer = options.AllowAnyIssuer || options.UsesTokens
 	if !options.AllowAnyIssuer && len(options.Client.TrustedIssuers) == 0 {
 		if network.OpenAdmission {
 			return fmt.Errorf("%w: network %s has open admission, which needs Options.AllowAnyIssuer", client.ErrUntrustedIssuer, network.ID)

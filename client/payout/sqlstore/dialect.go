@@ -18,9 +18,10 @@ type Dialect struct {
 	chargeConcurrency int
 
 	// A list is the JSON array $1, so that no statement's text depends on its length, and no driver needs arrays.
-	isListed   string // Follows a column, and compares it with an array of strings.
-	listedRows string // A table with the column "value", for an array of arrays.
-	decodeText string // Formats the expression of a text that is encoded in hexadecimal.
+	isListed    string // Follows a column, and compares it with an array of strings.
+	listedRows  string // A table with the column "value", for an array of arrays.
+	decodeText  string // Formats the expression of a text that is encoded in hexadecimal.
+	decodeBytes string // The same for bytes.
 
 	// The statements below can be empty.
 	prepareConnection  string
@@ -28,6 +29,7 @@ type Dialect struct {
 	lockCheckpoint     string // Excludes other commits.
 	lockChargesShared  string // Excludes lockCharges.
 	lockCharges        string // Follows lockCheckpoint, and excludes lockChargesShared.
+	lockTokenEpochs    string // Excludes every transaction that has read petrel_token_epochs.
 	skipLockedRows     string // Ends a SELECT.
 	prepareTransaction string // Ends with a semicolon.
 	// beginBulkUpdate starts a transaction without statements of the wallet. A burst outdates the planner's
@@ -79,9 +81,11 @@ var (
 		isListed:            "IN (SELECT value FROM json_each($1))",
 		listedRows:          "json_each($1)",
 		decodeText:          "CAST(unhex(%s) AS TEXT)",
+		decodeBytes:         "unhex(%s)",
 		prepareConnection:   "PRAGMA busy_timeout = 60000; PRAGMA synchronous = EXTRA",
 		lockCheckpoint:      acquireSQLiteWriteLock,
 		lockChargesShared:   acquireSQLiteWriteLock,
+		lockTokenEpochs:     acquireSQLiteWriteLock,
 		beginBulkUpdate:     acquireSQLiteWriteLock,
 		checkDeferred:       listSQLiteDeferredViolations,
 		forceSync:           "INSERT INTO petrel_checkpoint VALUES (0, ''); " + acquireSQLiteWriteLock,
@@ -93,10 +97,12 @@ var (
 		isListed:           "= ANY(ARRAY(SELECT json_array_elements_text($1::text::json)))",
 		listedRows:         "jsonb_array_elements($1::text::jsonb)",
 		decodeText:         `convert_from(decode(%s, 'hex'), 'UTF8') COLLATE "default"`, // Its own, "C", matches no index.
+		decodeBytes:        "decode(%s, 'hex')",
 		lockSchema:         "SELECT pg_advisory_xact_lock(hashtext('petrel_checkpoint'))",
 		lockCheckpoint:     "LOCK TABLE petrel_checkpoint IN EXCLUSIVE MODE",
 		lockChargesShared:  "LOCK TABLE petrel_charges IN ROW EXCLUSIVE MODE",
 		lockCharges:        "LOCK TABLE petrel_charges IN EXCLUSIVE MODE",
+		lockTokenEpochs:    "LOCK TABLE petrel_token_epochs IN ACCESS EXCLUSIVE MODE",
 		skipLockedRows:     "FOR UPDATE SKIP LOCKED",
 		prepareTransaction: preparePostgreSQLTransaction,
 		beginBulkUpdate:    preferPostgreSQLIndexes,
@@ -116,4 +122,9 @@ var (
 // formatTextColumn returns the expression for the element at index of a row of listedRows, which encodeText has made.
 func (d Dialect) formatTextColumn(index int) string {
 	return fmt.Sprintf(d.decodeText, fmt.Sprint("value->>", index))
+}
+
+// formatBytesColumn is formatTextColumn for bytes.
+func (d Dialect) formatBytesColumn(index int) string {
+	return fmt.Sprintf(d.decodeBytes, fmt.Sprint("value->>", index))
 }

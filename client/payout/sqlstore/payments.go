@@ -19,6 +19,10 @@ import (
 // ErrPaymentRefused is the error for a payment that stays in the outbox after a failure of its own.
 var ErrPaymentRefused = errors.New("the payment stays in the outbox")
 
+// ErrPaymentsSuspended is an error for a PayFunc to wrap if it can make no payment for now. The batch is then not
+// split. It stays first in the outbox, and RunPayments reports the error and tries again after a second.
+var ErrPaymentsSuspended = errors.New("payments are suspended")
+
 const (
 	outboxPollInterval = 100 * time.Millisecond
 	faultRetryDelay    = time.Second
@@ -107,7 +111,7 @@ func (p payer) payBatch(ctx context.Context, take func(*sql.Tx) (Payments, error
 		isTaken = true
 		return p.pay(ctx, tx, payments)
 	})
-	if isTaken && ctx.Err() == nil {
+	if isTaken && ctx.Err() == nil && !errors.Is(err, ErrPaymentsSuspended) {
 		return true, err, nil
 	}
 	return isTaken, nil, err

@@ -47,13 +47,13 @@ var schema = []relation{
 
 // createSchema uses one transaction for each relation. In SQLite, one that has found an existing
 // relation has read the file, and would fail at once if it then had to wait for the write lock.
-func (s *Store) createSchema(ctx context.Context) error {
+func (s *Store) createSchema(ctx context.Context, relations []relation) error {
 	var missing []relation
 	err := s.runLocked(ctx, "", func(tx *sql.Tx) (err error) {
 		if err := s.checkTextEncoding(ctx, tx); err != nil {
 			return err
 		}
-		missing, err = s.selectMissingRelations(ctx, tx, schema)
+		missing, err = s.selectMissingRelations(ctx, tx, relations)
 		return err
 	})
 	for index := 0; index < len(missing) && err == nil; index++ {

@@ -51,7 +51,7 @@ func Open(ctx context.Context, db *sql.DB, dialect Dialect, apply ApplyFunc) (*S
 		s.writePayments = s.applySettlement
 	}
 	s.guarded = payout.GuardAgainstRollback(unguardedStore{s}, "").(payout.StagingStore)
-	return s, s.createSchema(ctx)
+	return s, s.createSchema(ctx, schema)
 }
 
 // LoadCheckpoint implements payout.Store.
