@@ -11,6 +11,7 @@ import (
 	"petrel.example/petrel/internal/machine/replica"
 	"petrel.example/petrel/internal/operator/health"
 	"petrel.example/petrel/internal/peer/transport"
+	"petrel.example/petrel/internal/platform/parallel"
 	"petrel.example/petrel/internal/service/archive"
 	"petrel.example/petrel/internal/service/replication"
 	"petrel.example/petrel/protocol"
@@ -47,7 +48,7 @@ func (o *Operator) startReplication(
 	}
 	config.IsBusy = func() bool { return len(getStatus().Rounds) > 0 && getStatus().HasQuorum }
 	config.GetFreeBytes, config.GetFreeEvidenceBytes = disks.GetBackfillBytes, disks.GetEvidenceBytes
-	config.GetQueueDelay = peers.GetScheduler().GetIncomingDelay
+	config.GetQueueDelay, config.Niceness = peers.GetScheduler().GetIncomingDelay, parallel.BackgroundNiceness
 	service := replication.Start(config)
 	closers.add(service.Close)
 	peers.Handle(replication.PeerPattern, service)

@@ -185,6 +185,7 @@ func (n *node) startArchive() (err error) {
 		Archive:       n.archive,
 		ListPeers:     func() []int { return listPeers(n.loop.GetStatus()) },
 		HasDiskFailed: n.health.HasTranscriptDiskFailed,
+		HasWorkers:    n.storage.HasMembers,
 	})
 	return nil
 }

@@ -16,6 +16,8 @@ const PacedStreamWindow = 256 << 10
 const (
 	// UrgentWindowSize fills 1 Gbit/s over a round trip of 130 ms.
 	UrgentWindowSize = 64 * PacedStreamWindow
+	// WorkerWindowSize fills 2 Gbit/s over that round trip.
+	WorkerWindowSize = 2 * UrgentWindowSize
 	// BackgroundWindowSize crosses a link of 30 Mbit/s in 0.6 s.
 	BackgroundWindowSize = 8 * PacedStreamWindow
 )
@@ -24,7 +26,7 @@ const (
 const minRequestSize = 4 << 10
 
 // Window paces background downloads, whose queue forms where no sender's Scheduler sees it. It
-// bounds their bytes in flight, and halves that bound when the link's queue delay rises.
+// bounds their bytes in flight, and lowers that bound when the link's queue delay rises.
 // It is safe for concurrent use.
 type Window struct {
 	getQueueDelay func() time.Duration
@@ -40,7 +42,9 @@ type Window struct {
 func NewWindow(maxSize int64, getQueueDelay func() time.Duration) *Window {
 	return &Window{
 		getQueueDelay: getQueueDelay, turn: make(chan struct{}, 1), released: make(chan struct{}, 1),
-		limit: congestion.Window{Size: 2 * PacedStreamWindow, MinSize: PacedStreamWindow, MaxSize: maxSize},
+		limit: congestion.Window{
+			Size: 2 * PacedStreamWindow, MinSize: PacedStreamWindow, BaseSize: BackgroundWindowSize, MaxSize: maxSize,
+		},
 	}
 }
 

@@ -10,26 +10,49 @@ import (
 	"petrel.example/petrel/internal/peer/congestion"
 )
 
+// startWindowDownload requests parts through a window of maxSize without end. It returns the count of delivered bytes.
+func (l *testLink) startWindowDownload(maxSize int64) *atomic.Int64 {
+	window, deliveredSize := NewWindow(maxSize, func() time.Duration { return time.Duration(l.reportedDelay.Load()) }), new(atomic.Int64)
+	go func() {
+		for {
+			release, err := window.Acquire(l.t.Context(), 4*PacedStreamWindow)
+			if err != nil {
+				return
+			}
+			go func() {
+				stream, data := testConnection{l, semaphore.NewWeighted(PacedStreamWindow), deliveredSize}, make([]byte, testWriteSize)
+				for range 4 * PacedStreamWindow / testWriteSize {
+					stream.Write(data)
+				}
+				stream.window.Acquire(l.t.Context(), PacedStreamWindow) // This waits for the last bytes.
+				release(true)
+			}()
+		}
+	}()
+	return deliveredSize
+}
+
+func TestWorkerWindowFillsAFastLinkWithAShortQueue(t *testing.T) {
+	for _, capacity := range []float64{gigabit, 2 * gigabit} {
+		runOnLink(t, capacity, func(l *testLink) {
+			l.expectShare(l.startWindowDownload(WorkerWindowSize), 2*time.Second, 0.8)
+			const sampleCount, maxMeanDelay = 100, 15 * time.Millisecond
+			var meanDelay time.Duration
+			for range sampleCount {
+				time.Sleep(100 * time.Millisecond)
+				meanDelay += l.queueBytes(0) / sampleCount
+			}
+			if l.t.Logf("mean delay %v", meanDelay); meanDelay > maxMeanDelay {
+				l.t.Errorf("the router's queue takes %v at %g bytes a second, expected at most %v", meanDelay, capacity, maxMeanDelay)
+			}
+		})
+	}
+}
+
 func TestWindowUsesMostOfTheLinkWithoutALongQueue(t *testing.T) {
 	for _, capacity := range []float64{gigabit * 0.03, gigabit / 10, gigabit} {
 		runOnLink(t, capacity, func(l *testLink) {
-			window, deliveredSize := NewWindow(UrgentWindowSize, func() time.Duration { return time.Duration(l.reportedDelay.Load()) }), new(atomic.Int64)
-			go func() {
-				for {
-					release, err := window.Acquire(l.t.Context(), 4*PacedStreamWindow)
-					if err != nil {
-						return
-					}
-					go func() {
-						stream, data := testConnection{l, semaphore.NewWeighted(PacedStreamWindow), deliveredSize}, make([]byte, testWriteSize)
-						for range 4 * PacedStreamWindow / testWriteSize {
-							stream.Write(data)
-						}
-						stream.window.Acquire(l.t.Context(), PacedStreamWindow) // This waits for the last bytes.
-						release(true)
-					}()
-				}
-			}()
+			deliveredSize := l.startWindowDownload(UrgentWindowSize)
 			l.expectShare(deliveredSize, 5*time.Second, 0.6)
 			for range 100 {
 				if time.Sleep(100 * time.Millisecond); l.queueBytes(0) > 3*congestion.MaxQueueDelay {

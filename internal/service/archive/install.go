@@ -18,17 +18,22 @@ type VerifiedTranscript struct {
 	Version    int
 	Files      []protocol.ManifestEntry
 	Shufflers  []int
+	// HasNewLists says that the round gets its input IDs and outputs from this transcript.
+	HasNewLists bool
 }
 
 // NewVerifiedTranscript returns what the archive needs of report.
 func NewVerifiedTranscript(report *verify.Report) VerifiedTranscript {
-	return VerifiedTranscript{report.Header.HeaderHash, report.Manifest.Version, report.Manifest.Files, report.Shufflers}
+	return VerifiedTranscript{
+		HeaderHash: report.Header.HeaderHash, Version: report.Manifest.Version, Files: report.Manifest.Files,
+		Shufflers: report.Shufflers,
+	}
 }
 
-// ListNewFiles omits the header and the lists, which a round has before its transcript is fetched.
+// ListNewFiles omits the files that a round has before its transcript is fetched.
 func (t VerifiedTranscript) ListNewFiles() []protocol.ManifestEntry {
 	return slices.DeleteFunc(slices.Clone(t.Files), func(entry protocol.ManifestEntry) bool {
-		return isList(entry.Name) || entry.Name == protocol.HeaderFile
+		return isList(entry.Name) && !t.HasNewLists || entry.Name == protocol.HeaderFile
 	})
 }
 

@@ -63,8 +63,9 @@ func (a *Archive) isIntact(stored *record, name string) (bool, error) {
 }
 
 // RepairLists restores the header, input IDs and outputs of a published round. It prunes the
-// transcript if that has expired, and otherwise reports that it is retained.
-func (a *Archive) RepairLists(round uint64) (isRetained bool, err error) {
+// transcript if that has expired, and otherwise reports that it is retained. With isTranscriptNext, a retained
+// round without any file is left to get its lists as part of its transcript.
+func (a *Archive) RepairLists(round uint64, isTranscriptNext bool) (isRetained bool, err error) {
 	stored, err := a.readRecord(round)
 	if isDamage(err) || err == nil && !stored.isCertified() {
 		if !errors.Is(err, fs.ErrNotExist) { // A new disk lacks the record of every round that it has skipped.
@@ -77,6 +78,9 @@ func (a *Archive) RepairLists(round uint64) (isRetained bool, err error) {
 	}
 	if a.adoptFromBucket(stored) {
 		return false, nil
+	} else if isTranscriptNext && len(stored.Files) == 0 && !a.isExpired(round) {
+		a.setMissing(round, true)
+		return true, nil
 	}
 	for _, list := range getLists(stored.Round.Header) {
 		if isIntact, err := a.isIntact(stored, list.name); err != nil {
@@ -98,6 +102,12 @@ func (a *Archive) RepairLists(round uint64) (isRetained bool, err error) {
 		return false, a.pruneTranscript(round)
 	}
 	return true, nil
+}
+
+// HasLists reports whether the record of round names its input IDs and outputs.
+func (a *Archive) HasLists(round uint64) bool {
+	stored, err := a.readRecord(round)
+	return err == nil && stored.hasLists()
 }
 
 // adoptFromBucket reports whether the bucket has completed a round whose files are nowhere else.

@@ -59,14 +59,13 @@ func (f *fetcher) WaitUntilIdle() {
 	limits.busySince = time.Time{}
 }
 
-// newVerificationContext limits a verification to half of the cores, and to one during a round. A nice value would
-// not do: the garbage collector stops all goroutines until each thread has run, which on busy cores takes seconds.
+// newVerificationContext gives a verification all cores at a low priority, and only one during a round.
 func (f *fetcher) newVerificationContext() context.Context {
-	return parallel.WithWorkerLimit(f.ctx, func() int {
+	return parallel.WithWorkerLimit(parallel.WithNiceness(f.ctx, f.config.Niceness), func() int {
 		if f.config.IsBusy() {
 			return 1
 		}
-		return parallel.CountWorkers(math.MaxInt) / 2
+		return math.MaxInt
 	})
 }
 
@@ -76,18 +75,35 @@ func (s *Service) repairTranscript(round uint64) error {
 	if err == nil {
 		s.removeInterrupted(round)
 	}
+	if !s.transcriptQueue.hasFailed(round) && !s.config.Archive.HasLists(round) {
+		s.listQueue.addRound(round) // They were left to the transcript.
+	}
 	return err
 }
 
 // adoptTranscript downloads the transcript of one peer after another, until the archive accepts one.
 func (s *Service) adoptTranscript(header protocol.Header) error {
+	startTime := time.Now()
+	assigned := s.assignWorker(header)
+	defer func() { assigned.release() }()
 	err := s.fetchIntoStaging(stagingKey{round: header.Round}, func(peer source, target *staging) error {
-		err := s.fetchWithWorker(peer, header.InputCount)
+		attemptStart := time.Now()
+		fetched, err := s.fetchWithWorker(assigned.worker, peer, header.InputCount)
+		if errors.Is(err, errWorkerFailed) && assigned.layout != nil && assigned.layout.Context.Err() != nil {
+			assigned.release()
+			assigned = s.assignWorker(header)
+			attemptStart = time.Now()
+			fetched, err = s.fetchWithWorker(assigned.worker, peer, header.InputCount)
+		}
 		if errors.Is(err, errWorkerFailed) {
-			err = s.fetchWithCoordinator(peer, header.InputCount, target)
+			attemptStart = time.Now()
+			fetched, err = s.fetchWithCoordinator(peer, header.InputCount, target)
 		}
 		if err == nil {
-			s.config.Logger.Info("verified a peer's transcript", "round", header.Round, "peer", peer.peer)
+			size, downloadEnd := protocol.Manifest{Files: fetched.Transcript.Files}.SumFileSizes(), attemptStart.Add(fetched.DownloadTime)
+			s.meter.addTranscript(size, startTime, downloadEnd)
+			s.config.Logger.Info("verified a peer's transcript", "round", header.Round, "peer", peer.peer, "bytes", size,
+				"download_seconds", countSeconds(startTime, downloadEnd), "seconds", countSeconds(startTime, time.Now()))
 		}
 		return err
 	})
@@ -97,14 +113,14 @@ func (s *Service) adoptTranscript(header protocol.Header) error {
 	return nil
 }
 
-func (s *Service) fetchWithCoordinator(peer source, inputCount int, target *staging) error {
-	report, err := peer.fetchTranscript(inputCount, target, func(entry protocol.ManifestEntry) bool {
+func (s *Service) fetchWithCoordinator(peer source, inputCount int, target *staging) (fetchedTranscript, error) {
+	fetched, err := peer.fetchTranscript(inputCount, target, func(entry protocol.ManifestEntry) bool {
 		return s.config.Archive.CopyFile(peer.round, entry, target.directory) == nil
 	})
 	if err != nil {
-		return err
+		return fetched, err
 	}
-	return s.config.Archive.InstallTranscript(peer.round, archive.NewVerifiedTranscript(report), target.directory)
+	return fetched, s.config.Archive.InstallTranscript(peer.round, fetched.Transcript, target.directory)
 }
 
 // CheckFreeSpace implements archive.Repairer.
@@ -123,21 +139,31 @@ func (f *fetcher) checkSpace(size, pendingBytes int64) error {
 	return err
 }
 
+// fetchedTranscript is a transcript that one machine has downloaded and verified.
+type fetchedTranscript struct {
+	Transcript   archive.VerifiedTranscript
+	DownloadTime time.Duration // Until all files were synced, and matched their hashes.
+}
+
 // fetchTranscript downloads into target the files for which copyLocalFile returns false, and verifies all.
 func (s source) fetchTranscript(
 	inputCount int, target *staging, copyLocalFile func(protocol.ManifestEntry) bool,
-) (*verify.Report, error) {
+) (fetchedTranscript, error) {
+	startTime := time.Now()
 	if err := s.downloadTranscript(inputCount, target, copyLocalFile); err != nil {
-		return nil, err
+		return fetchedTranscript{}, err
 	}
+	downloadTime := time.Since(startTime)
 	s.WaitUntilIdle()
 	s.backfill.verifyMutex.Lock()
 	defer s.backfill.verifyMutex.Unlock()
 	report, err := verify.Transcript(s.newVerificationContext(), s.config.Network, os.DirFS(target.directory))
-	if err == nil && report.Header.Round != s.round {
-		err = fmt.Errorf("the transcript is of round %d, expected %d", report.Header.Round, s.round)
+	if err != nil {
+		return fetchedTranscript{}, err
+	} else if report.Header.Round != s.round {
+		return fetchedTranscript{}, fmt.Errorf("the transcript is of round %d, expected %d", report.Header.Round, s.round)
 	}
-	return report, err
+	return fetchedTranscript{archive.NewVerifiedTranscript(report), downloadTime}, nil
 }
 
 func (s source) downloadTranscript(

@@ -157,3 +157,36 @@ func TestBackfillSkipsFaultyPeers(t *testing.T) {
 		f.VerifyAfterRepairs(1, 2, 3)
 	})
 }
+
+// The fixture never gets a layout, so each transcript waits for one, and the coordinator then fetches it.
+func TestListsThatWereLeftToAWorkerArriveWithoutIt(t *testing.T) {
+	for name, test := range map[string]struct {
+		isPruned, hasReader bool
+		timeout             time.Duration
+	}{
+		"with the transcript":        {timeout: 10 * time.Second},
+		"after the transcript fails": {isPruned: true, timeout: 10 * time.Second},
+		"for a reader":               {hasReader: true, timeout: time.Second},
+	} {
+		t.Run(name, func(t *testing.T) {
+			archivetest.RunInBubble(t, func(t *testing.T) {
+				peer := archivetest.NewCompleteFixture(t)
+				if test.isPruned {
+					peer.ReopenArchive(archivetest.KeepOnlyLatestRound)
+				}
+				f := archivetest.NewFixture(t, peer)
+				f.ReopenArchive(func(config *archivetest.Config) { config.Replication.HasWorkers = func() bool { return true } })
+				f.RequireError(f.RunPublishJob(archivetest.GetRounds()...), nil)
+				if time.Sleep(time.Second); f.HasLists(1) {
+					t.Error("the lists of round 1 did not wait for its transcript")
+				}
+				if test.hasReader {
+					_, err := f.OpenList(1, protocol.OutputsFile)
+					f.RequireError(err, archive.ErrUnavailable)
+				}
+				time.Sleep(test.timeout)
+				f.ReadFile(f.OpenList(1, protocol.OutputsFile))
+			})
+		})
+	}
+}

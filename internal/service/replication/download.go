@@ -7,6 +7,7 @@ import (
 	"os"
 	"time"
 
+	"petrel.example/petrel/internal/crypto/contenthash"
 	"petrel.example/petrel/internal/peer/bulk"
 	"petrel.example/petrel/internal/peer/link"
 	"petrel.example/petrel/internal/platform/durable"
@@ -14,8 +15,9 @@ import (
 	"petrel.example/petrel/internal/platform/resumable"
 )
 
-// partSize is the most that one request covers, and so the most that its failure loses.
-const partSize = 1 << 20
+// partSize is the most that one request covers, and so the most that its failure loses. A source reads and
+// checks whole chunks. Five of them, with their framing, fit four times link.PacedStreamWindow.
+const partSize = 5 * contenthash.ChunkSize
 
 // download fetches files from one source, within a window.
 type download struct {

@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -55,12 +56,17 @@ func (s *Service) tryPeers(round uint64, minRate float64, fetch func(source) err
 			others = append(others, next)
 		}
 	}
-	// Each worker starts with another peer, because one peer's link would limit them all.
-	if count := min(len(s.listWorkers()), len(sources)); count > 1 && minRate == 0 {
-		first := round % uint64(count)
+	// One peer's link would limit all downloads, so each starts with the least used of the preferred peers.
+	preferredCount := min(cmp.Or(len(sources), len(others)), s.config.Network.Quorum())
+	if sources = append(sources, others...); preferredCount > 0 && minRate == 0 {
+		var peers []int
+		for _, preferred := range sources[:preferredCount] {
+			peers = append(peers, preferred.peer)
+		}
+		first, release := s.peerLoads.acquire(peers, 1, func(int) int { return 1 })
+		defer release()
 		sources[0], sources[first] = sources[first], sources[0]
 	}
-	sources = append(sources, others...)
 	failure, isLost := archive.ErrNoSource, len(sources)+1 >= s.config.Network.Quorum()
 	var failedSources []source
 	for i, firstPassLength := 0, len(sources); i < len(sources) && s.ctx.Err() == nil; i++ {

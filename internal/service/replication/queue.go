@@ -5,9 +5,8 @@ import (
 	"errors"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"petrel.example/petrel/internal/machine"
 )
@@ -26,8 +25,9 @@ const (
 
 // repairQueue is a set of rounds that need background work, with a retry time for each.
 type repairQueue struct {
-	added chan struct{}
-	mutex sync.Mutex
+	// changed signals that a round was added, or that a repair has ended.
+	changed chan struct{}
+	mutex   sync.Mutex
 	// rounds also holds the rounds that are being repaired, until their repair succeeds.
 	rounds map[uint64]*repairState
 }
@@ -44,7 +44,7 @@ type repairState struct {
 }
 
 func newRepairQueue() *repairQueue {
-	return &repairQueue{added: make(chan struct{}, 1), rounds: make(map[uint64]*repairState)}
+	return &repairQueue{changed: make(chan struct{}, 1), rounds: make(map[uint64]*repairState)}
 }
 
 // addRound requests a repair of round. After a failed repair it shortens the
@@ -54,12 +54,16 @@ func (q *repairQueue) addRound(round uint64) {
 	defer q.mutex.Unlock()
 	if q.rounds[round] == nil {
 		q.rounds[round] = &repairState{}
-		select {
-		case q.added <- struct{}{}:
-		default:
-		}
+		q.signalChange()
 	}
 	q.rounds[round].isRequested, q.rounds[round].retryDelay = true, 0
+}
+
+func (q *repairQueue) signalChange() {
+	select {
+	case q.changed <- struct{}{}:
+	default:
+	}
 }
 
 func (q *repairQueue) countRounds() int {
@@ -146,32 +150,38 @@ func (q *repairQueue) finishRepair(round uint64, err error) {
 	state.retryDelay = min(max(2*state.retryDelay, minRetryDelay), maxRetryDelay)
 }
 
-// runRepairs works through queue until Close.
-func (s *Service) runRepairs(queue *repairQueue, repair func(round uint64) error) {
-	var repairs errgroup.Group
-	repairs.SetLimit(maxConcurrentRepairs)
+// runRepairs works through queue until Close, with at most getLimit() repairs at once.
+func (s *Service) runRepairs(queue *repairQueue, getLimit func() int, repair func(round uint64) error) {
+	var repairs sync.WaitGroup
 	defer repairs.Wait()
-	for s.ctx.Err() == nil {
-		copies := s.getReplicaCounts()
-		rounds := queue.listDueRounds(copies, s.config.Archive.GetLatestRound())
-		sortAt := time.Now().Add(sortInterval + time.Duration(queue.countRounds())*sortIntervalPerRound)
-		for _, round := range rounds {
-			if s.ctx.Err() != nil || time.Now().After(sortAt) {
-				break
-			}
+	var runningCount atomic.Int64
+	var rounds []uint64 // Due, and not started.
+	var copies *replicaCounts
+	for sortAt := time.Now(); s.ctx.Err() == nil; {
+		if len(rounds) == 0 || !time.Now().Before(sortAt) {
+			copies = s.getReplicaCounts()
+			rounds = queue.listDueRounds(copies, s.config.Archive.GetLatestRound())
+			sortAt = time.Now().Add(sortInterval + time.Duration(queue.countRounds())*sortIntervalPerRound)
+		}
+		for ; len(rounds) > 0 && int(runningCount.Load()) < getLimit(); rounds = rounds[1:] {
+			round := rounds[0]
 			queue.startRepair(round, copies.findSegment(round).holders)
-			repairs.Go(func() error {
+			runningCount.Add(1)
+			repairs.Go(func() {
 				err := repair(round)
 				if err != nil && s.ctx.Err() == nil {
 					s.config.Logger.Warn("cannot complete the archived round yet", "round", round, "error", err)
 				}
-				queue.finishRepair(round, err)
-				return nil
+				if queue.finishRepair(round, err); s.CountPendingRepairs() == 0 {
+					s.meter.logTotals(s.config.Logger)
+				}
+				runningCount.Add(-1)
+				queue.signalChange()
 			})
 		}
 		select {
 		case <-s.ctx.Done():
-		case <-queue.added:
+		case <-queue.changed:
 		case <-time.After(time.Until(sortAt)):
 		}
 	}

@@ -30,8 +30,12 @@ type Config struct {
 	GetConfiguration func() (_ *protocol.Configuration, configuredRound uint64)
 	// ListPeers returns the peers to download from, in order of preference.
 	ListPeers func() []int
+	// HasWorkers reports whether SetLayout can be expected to supply worker processes. The default is false.
+	HasWorkers func() bool
 	// IsBusy reports whether a round is in progress. Backfill waits while it is.
 	IsBusy func() bool
+	// Niceness is the nice value of the threads that verify. With 0 they are ordinary goroutines, as virtual time requires.
+	Niceness int
 	// HasDiskFailed reports whether the files that Archive lists may be lost.
 	HasDiskFailed func() bool
 	// GetQueueDelay returns how long packets wait on this operator's link. Downloads keep it low.
@@ -69,6 +73,11 @@ type Service struct {
 	workers  sync.WaitGroup
 	layout   atomic.Pointer[pool.Layout] // Nil before the first.
 	uploader bulk.Uploader
+
+	workerLoads loadCounts[pool.WorkerID]
+	peerLoads   loadCounts[int]
+	meter       catchUpMeter
+
 	// uploadSlots bounds, by peer, the files that are open for its requests.
 	uploadSlots []*semaphore.Weighted
 
@@ -89,6 +98,9 @@ func Start(config Config) *Service {
 			return protocol.NewConfiguration(config.Network), 0
 		}
 	}
+	if config.HasWorkers == nil {
+		config.HasWorkers = func() bool { return false }
+	}
 	ctx, cancel := context.WithCancel(context.Background())
 	s := &Service{
 		fetcher:         newFetcher(ctx, config, link.BackgroundWindowSize, config.Archive.CreateIncomingDirectory),
@@ -101,8 +113,8 @@ func Start(config Config) *Service {
 		s.uploadSlots = append(s.uploadSlots, semaphore.NewWeighted(int64(max(descriptors.GetShares().PeerDownloads/config.Network.OperatorCount(), 1))))
 	}
 	config.Archive.StartScans(s)
-	s.workers.Go(func() { s.runRepairs(s.listQueue, s.repairLists) })
-	s.workers.Go(func() { s.runRepairs(s.transcriptQueue, s.repairTranscript) })
+	s.workers.Go(func() { s.runRepairs(s.listQueue, func() int { return maxConcurrentRepairs }, s.repairLists) })
+	s.workers.Go(func() { s.runRepairs(s.transcriptQueue, s.getTranscriptLimit, s.repairTranscript) })
 	s.workers.Go(s.runSurveys)
 	s.workers.Go(func() { s.runEvidenceDownloads(true) })
 	s.workers.Go(func() { s.runEvidenceDownloads(false) })
@@ -147,8 +159,12 @@ func (s *Service) CountPendingRepairs() int {
 	return s.listQueue.countRounds() + s.transcriptQueue.countRounds()
 }
 
+// repairLists leaves the lists to a worker that can start on the transcript at once. They would otherwise
+// pass through the coordinator's link. A reader or a failure queues the round again, and they are then fetched here.
 func (s *Service) repairLists(round uint64) error {
-	isRetained, err := s.config.Archive.RepairLists(round)
+	isTranscriptNext := s.config.HasWorkers() && !s.transcriptQueue.hasRound(round) &&
+		s.transcriptQueue.countRounds() < s.getTranscriptLimit()
+	isRetained, err := s.config.Archive.RepairLists(round, isTranscriptNext)
 	if isRetained {
 		s.transcriptQueue.addRound(round)
 	} else if err == nil {

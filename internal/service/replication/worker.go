@@ -4,13 +4,14 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"petrel.example/petrel/internal/peer/bulk"
 	"petrel.example/petrel/internal/peer/link"
 	"petrel.example/petrel/internal/platform/durable"
+	"petrel.example/petrel/internal/platform/parallel"
 	"petrel.example/petrel/internal/pool"
-	"petrel.example/petrel/internal/service/archive"
 	"petrel.example/petrel/internal/service/archive/parts"
 	"petrel.example/petrel/protocol"
 )
@@ -19,8 +20,10 @@ import (
 // verifies them on its own cores, and keeps them. The coordinator chooses the rounds and the peers.
 
 const (
-	// workerWindowSize gives 100 MB/s over a round trip of 80 ms, which is what eight cores verify.
-	workerWindowSize = 4 * link.BackgroundWindowSize
+	// maxWorkerTranscripts lets a worker's downloads run ahead of its verification, which is slower than the link.
+	maxWorkerTranscripts = 4
+	// layoutTimeout is how long a transcript waits for a layout, before the coordinator fetches it at a tenth of the rate.
+	layoutTimeout = 10 * time.Second
 	// workerStagingLifetime is how long a worker keeps an interrupted download for the next attempt.
 	workerStagingLifetime = 10 * time.Minute
 )
@@ -35,11 +38,12 @@ type fetchRequest struct {
 	InputCount     int
 	Peer           int
 	RequestTimeout time.Duration
+	NeedsLists     bool
 }
 
 // fetchResult has a transcript, or the failure of its source. The error of a call is a failure of the worker.
 type fetchResult struct {
-	Transcript  archive.VerifiedTranscript
+	Fetched     fetchedTranscript
 	Failure     string
 	HasFailures [len(peerFailures)]bool
 }
@@ -49,30 +53,63 @@ const fetchMethod pool.Method[fetchRequest, fetchResult] = "replication.fetch"
 // SetLayout makes the workers of layout fetch the transcripts, until it ends.
 func (s *Service) SetLayout(layout *pool.Layout) { s.layout.Store(layout) }
 
-// listWorkers returns the worker processes of the current layout.
-func (s *Service) listWorkers() []pool.Member {
+// getWorkerLayout returns the current layout, or nil if that has no worker processes.
+func (s *Service) getWorkerLayout() *pool.Layout {
 	if layout := s.layout.Load(); layout != nil && !layout.IsSingleProcess() && layout.Context.Err() == nil {
-		return layout.Workers
+		return layout
 	}
 	return nil
 }
 
-// fetchWithWorker returns errWorkerFailed if the coordinator must fetch the transcript itself.
-// A round always goes to the same worker, which can then resume its download.
-func (s *Service) fetchWithWorker(peer source, inputCount int) error {
-	workers := s.listWorkers()
-	if len(workers) == 0 || inputCount == 0 || s.config.Archive.IsInBucket(peer.round) {
-		return errWorkerFailed
+// getTranscriptLimit returns how many transcripts may be fetched at once.
+func (s *Service) getTranscriptLimit() int {
+	if layout := s.getWorkerLayout(); layout != nil {
+		return max(maxConcurrentRepairs, maxWorkerTranscripts*len(layout.Workers))
 	}
-	request := fetchRequest{peer.round, inputCount, peer.peer, peer.requestTimeout}
-	result, err := fetchMethod.Call(s.ctx, workers[peer.round%uint64(len(workers))], request)
+	return maxConcurrentRepairs
+}
+
+// workerAssignment is the worker that fetches one transcript. Without a layout, the coordinator does.
+type workerAssignment struct {
+	layout  *pool.Layout
+	worker  pool.Member
+	release func()
+}
+
+// assignWorker returns the worker with the fewest rows to fetch for its weight. Among equals
+// the round of header decides, so that a later attempt finds its interrupted download.
+func (s *Service) assignWorker(header protocol.Header) workerAssignment {
+	if header.InputCount == 0 || s.config.Archive.IsInBucket(header.Round) {
+		return workerAssignment{release: func() {}}
+	}
+	layout := s.getWorkerLayout()
+	for deadline := time.Now().Add(layoutTimeout); layout == nil; layout = s.getWorkerLayout() {
+		if !s.config.HasWorkers() || time.Now().After(deadline) || s.ctx.Err() != nil {
+			return workerAssignment{release: func() {}}
+		}
+		time.Sleep(busyPollInterval)
+	}
+	count := len(layout.Workers)
+	first := int(header.Round % uint64(count))
+	index, release := s.workerLoads.acquire(slices.Concat(layout.WorkerIDs[first:], layout.WorkerIDs[:first]),
+		header.InputCount, func(index int) int { return layout.Endpoints[(first+index)%count].Weight })
+	return workerAssignment{layout, layout.Workers[(first+index)%count], release}
+}
+
+// fetchWithWorker returns errWorkerFailed if the coordinator must fetch the transcript itself.
+func (s *Service) fetchWithWorker(worker pool.Member, peer source, inputCount int) (fetchedTranscript, error) {
+	if worker == nil {
+		return fetchedTranscript{}, errWorkerFailed
+	}
+	request := fetchRequest{peer.round, inputCount, peer.peer, peer.requestTimeout, !s.config.Archive.HasLists(peer.round)}
+	result, err := fetchMethod.Call(s.ctx, worker, request)
 	if err != nil {
 		s.config.Logger.Debug("a worker cannot fetch a transcript", "round", peer.round, "error", err)
-		return errWorkerFailed
+		return fetchedTranscript{}, errWorkerFailed
 	} else if result.Failure != "" {
-		return peerFailure{result}
+		return fetchedTranscript{}, peerFailure{result}
 	}
-	return s.config.Archive.InstallStoredTranscript(peer.round, result.Transcript)
+	return result.Fetched, s.config.Archive.InstallStoredTranscript(peer.round, result.Fetched.Transcript)
 }
 
 // peerFailure is the error that a fetchResult describes.
@@ -103,9 +140,10 @@ func StartWorker(layout *pool.Layout, config WorkerConfig) {
 	f := newFetcher(layout.Context, Config{
 		Network: config.Network, Client: config.Client, GetQueueDelay: config.GetQueueDelay,
 		IsBusy: parts.NewReader(layout).IsMixing, GetFreeBytes: config.Parts.GetBackfillBytes,
-	}, workerWindowSize, config.Parts.CreateIncomingDirectory)
+		Niceness: parallel.BackgroundNiceness,
+	}, link.WorkerWindowSize, config.Parts.CreateIncomingDirectory)
 	fetchMethod.Handle(layout.Mux, func(_ context.Context, request fetchRequest) (result fetchResult, err error) {
-		result.Transcript, err = f.fetchIntoParts(request, config.Parts)
+		result.Fetched, err = f.fetchIntoParts(request, config.Parts)
 		isLocal := durable.IsLocalFailure(err) && !errors.Is(err, bulk.ErrSourceFailed) || errors.Is(err, errNoSpace)
 		if err == nil || isLocal || errors.Is(err, errWorkerFailed) || f.ctx.Err() != nil {
 			return result, err
@@ -118,17 +156,15 @@ func StartWorker(layout *pool.Layout, config WorkerConfig) {
 	})
 }
 
-func (f *fetcher) fetchIntoParts(
-	request fetchRequest, store parts.Store,
-) (verified archive.VerifiedTranscript, err error) {
+func (f *fetcher) fetchIntoParts(request fetchRequest, store parts.Store) (fetched fetchedTranscript, err error) {
 	peer := source{f, request.Peer, request.Round, request.RequestTimeout, 0}
-	err = f.useStaging(stagingKey{round: request.Round}, func(target *staging, _ bool) error {
-		report, err := peer.fetchTranscript(request.InputCount, target, func(protocol.ManifestEntry) bool { return false })
+	err = f.useStaging(stagingKey{round: request.Round}, func(target *staging, _ bool) (err error) {
+		fetched, err = peer.fetchTranscript(request.InputCount, target, func(protocol.ManifestEntry) bool { return false })
 		if err != nil {
 			return err
 		}
-		verified = archive.NewVerifiedTranscript(report)
-		if err := store.InstallFiles(request.Round, target.directory, verified.ListNewFiles()); err != nil {
+		fetched.Transcript.HasNewLists = request.NeedsLists
+		if err := store.InstallFiles(request.Round, target.directory, fetched.Transcript.ListNewFiles()); err != nil {
 			clear(target.files) // Some have been moved.
 			return fmt.Errorf("%w: %w", errWorkerFailed, err)
 		}
@@ -137,5 +173,5 @@ func (f *fetcher) fetchIntoParts(
 	if err != nil {
 		time.AfterFunc(workerStagingLifetime, func() { f.removeInterrupted(request.Round) })
 	}
-	return verified, err
+	return fetched, err
 }

@@ -40,7 +40,9 @@ func TestWorkersFetchAndVerifyMissedRounds(t *testing.T) {
 	for round := firstRound; round <= lastRound; round++ {
 		totalRowCount += c.WaitForRound(1, round).InputCount
 	}
-	// The coordinator passes on the outputs, and keeps the IDs. The whole transcript has about 1,400 bytes a row.
+	c.WaitForLog("fetched and verified all missing transcripts", 1)
+	// The coordinator keeps the IDs. Outputs, with 256 bytes a row, pass through it only if no worker can start at once.
+	// The whole transcript has about 1,400 bytes a row.
 	rowSize := countLANBytes(c, 1) / float64(totalRowCount)
 	if t.Logf("%d rows, %.0f LAN bytes a row", totalRowCount, rowSize); totalRowCount < rowCount || rowSize > 700 {
 		t.Errorf("expected at least %d rows, with at most 700 bytes each", rowCount)

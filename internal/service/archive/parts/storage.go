@@ -67,6 +67,12 @@ func (s *Storage) SetLayout(layout *pool.Layout) {
 
 func (h *holders) hasWorkers() bool { return len(h.members) > 1 }
 
+// HasMembers reports whether any worker has joined, connected or not.
+func (s *Storage) HasMembers() bool {
+	members, _ := s.listMembers() // The pool cannot form a layout from an unreadable list either.
+	return len(members) > 0
+}
+
 // measureSpace updates freeBytes until the layout ends. The worker that will be full first decides it.
 func (h *holders) measureSpace() {
 	ctx, endpoints, totalWeight := h.layout.Context, h.layout.Endpoints, uint64(0)
