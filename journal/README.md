@@ -12,6 +12,7 @@ Each file in [bugs/](bugs) records one bug: its finder, symptom, cause, fix, cos
 | [intake](intake.md) | Accepting submissions, and building the input set |
 | [overload](overload.md) | Refusing submissions when unready or overloaded |
 | [admission-capacity](admission-capacity.md) | Admitting only what the operators can mix in time and hold in memory |
+| [issuer-shares](issuer-shares.md) | Keeping a part of each round for each issuer |
 | [receipt-latency](receipt-latency.md) | The slowest times to a receipt |
 | [control-traffic](control-traffic.md) | Sending only what has changed in a round's statuses, and relaying records once |
 | [receipts-under-failures](receipts-under-failures.md) | Receipts with four operators down, when a region returns, and after a restart of all |

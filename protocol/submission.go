@@ -91,9 +91,12 @@ func (s *Submission) IsSigned() bool {
 	return issuerFields(s[issuerOffset:]) != issuerFields{}
 }
 
+// GetIssuerID returns the issuer key ID. It verifies no signature.
+func (s *Submission) GetIssuerID() [issuerIDSize]byte { return [issuerIDSize]byte(s[issuerOffset:]) }
+
 // NamesIssuer reports whether the issuer key ID is that of issuer. It verifies no signature.
 func (s *Submission) NamesIssuer(issuer PublicKey) bool {
-	return [issuerIDSize]byte(s[issuerOffset:]) == computeIssuerID(issuer)
+	return s.GetIssuerID() == computeIssuerID(issuer)
 }
 
 // Authorize signs the submission in place. The issuer checks the label and calls
@@ -207,7 +210,7 @@ func (c *Configuration) verifyIssuers(submissions []*Submission, verdicts []erro
 			}
 			continue
 		}
-		issuerID := [issuerIDSize]byte(s[issuerOffset:])
+		issuerID := s.GetIssuerID()
 		issuerIndex := slices.IndexFunc(settings.Issuers, func(key PublicKey) bool {
 			if _, isCached := issuerIDs[key]; !isCached {
 				issuerIDs[key] = computeIssuerID(key)

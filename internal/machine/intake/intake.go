@@ -156,7 +156,7 @@ func (m *Machine) storeBatch(verified BatchVerified) {
 		m.env.Start(IndexExcessBatch{tip})
 	} else {
 		m.env.Start(IndexBatch{header, verified.IDs, stripHead(verified.BodyRecord, protocol.SubmissionSize), verified.Digests,
-			m.env.Configuration.Settings(tip.Label).MaxRoundSize})
+			verified.IssuerNumbers, m.env.Configuration.Settings(tip.Label).MaxRoundSize})
 		stored.encodedIDs = verified.IDs
 	}
 	for _, held := range label.insertBatch(stored) {

@@ -23,9 +23,10 @@ type BatchVerified struct {
 	// submissions. The machine stores both in the same commit as the header.
 	IDs        []byte
 	BodyRecord []byte
-	// Digests is passed on in IndexBatch, and Frame in the SendBatches of a new batch.
-	Digests []protocol.Hash
-	Frame   []byte
+	// Digests and IssuerNumbers are passed on in IndexBatch, and Frame in the SendBatches of a new batch.
+	Digests       []protocol.Hash
+	IssuerNumbers []uint16
+	Frame         []byte
 	// IsOnWorkers says that the workers of a pool have synced the body, which replaces BodyRecord.
 	IsOnWorkers bool
 	// IsUnordered says that the batch may have overtaken its parent, on the way from or to a pool.
@@ -52,11 +53,12 @@ type SendBatches struct {
 
 // IndexBatch is the job that tells the shell of a newly stored batch. It has no result.
 type IndexBatch struct {
-	Header       protocol.BatchHeader
-	IDs          []byte
-	Body         []byte
-	Digests      []protocol.Hash
-	MaxRoundSize int // That of the batch's label.
+	Header        protocol.BatchHeader
+	IDs           []byte
+	Body          []byte
+	Digests       []protocol.Hash
+	IssuerNumbers []uint16
+	MaxRoundSize  int // That of the batch's label.
 }
 
 // IndexExcessBatch replaces IndexBatch for a batch beyond the first quota of its source.

@@ -62,7 +62,7 @@ func newStoredBody(data, encodedIDs []byte, candidates []*candidate) storedBody 
 	for index, c := range candidates {
 		digests[index] = c.digest
 	}
-	return storedBody{IDs: encodedIDs, data: data, digests: digests}
+	return storedBody{IDs: encodedIDs, IssuerNumbers: listIssuerNumbers(candidates), data: data, digests: digests}
 }
 
 // batchCandidates returns once each of candidates has a batch or a problem. It overwrites candidates.
@@ -98,6 +98,7 @@ func (v *verifier) verifyRequests(requests []*request) (store func()) {
 	for _, room := range screened.Labels {
 		v.passes.deliveryDelay = max(v.passes.deliveryDelay, room.DeliveryDelay)
 	}
+	v.numberIssuers(candidates)
 	candidates = screened.refuseCandidates(candidates)
 	unverified := slices.DeleteFunc(slices.Clone(candidates), func(c *candidate) bool { return c.isVerified })
 	if len(unverified) > 0 {
@@ -145,8 +146,12 @@ func (s screening) refuseCandidates(candidates []*candidate) []*candidate {
 		isKnown[index] = true
 	}
 	for index, c := range candidates {
-		if label := s.Labels[c.id.Label]; c.problem == nil && label.Capacity == 0 && !isKnown[index] {
+		switch label := s.Labels[c.id.Label]; {
+		case c.problem != nil || isKnown[index]:
+		case label.Capacity == 0:
 			c.problem = label.Problem
+		case label.checkShare(c.issuerNumber, 0) == problemShareFull:
+			c.problem = problemShareFull
 		}
 	}
 	return slices.DeleteFunc(candidates, func(c *candidate) bool { return c.problem != nil })
@@ -156,12 +161,16 @@ func (s screening) refuseCandidates(candidates []*candidate) []*candidate {
 // limits it. Beyond that it keeps the entry that it has.
 func (l labelRoom) selectCandidates(candidates []*candidate) (accepted []*candidate) {
 	var copies []*candidate
+	countsByIssuer := make([]int, protocol.MaxIssuerCount+1)
 	for _, c := range candidates {
 		switch {
 		case c.entry.batch != nil:
 			copies = append(copies, c)
 		case len(accepted) < l.Capacity:
-			accepted = append(accepted, c)
+			if c.problem = l.checkShare(c.issuerNumber, countsByIssuer[c.issuerNumber]); c.problem == nil {
+				accepted = append(accepted, c)
+				countsByIssuer[c.issuerNumber]++
+			}
 		default:
 			c.problem = l.Problem
 		}

@@ -22,6 +22,8 @@ type indexedBatch struct {
 	// digests holds the SHA-256 of each verified submission, unless the batch was stored
 	// before this process started.
 	digests []protocol.Hash
+	// issuerNumbers is empty for such a batch too, and if the label has no shares.
+	issuerNumbers []uint16
 	// hasAcks is closed once acks holds a quorum.
 	hasAcks chan struct{}
 	acks    []protocol.Signature
@@ -113,6 +115,8 @@ type labelIndex struct {
 	ownLaneHeads []protocol.BatchHeader
 	// sealedCount is the number of entries at the cutoff of the label's round.
 	sealedCount int
+	// issuerCounts has the entries of each issuer number, and sealedIssuerCounts those at the cutoff.
+	issuerCounts, sealedIssuerCounts map[uint16]int
 }
 
 // index maps the IDs of unpublished labels to their batches. It is also the cache
@@ -155,7 +159,9 @@ func (x *index) loadBatches(records intake.Records) error {
 
 func (x *index) addStoredBatch(job intake.IndexBatch) {
 	if x.findBatch(roundrecord.NewTip(job.Header)) == nil {
-		x.addBatch(newIndexedBatch(job.Header, job.IDs, job.Digests))
+		batch := newIndexedBatch(job.Header, job.IDs, job.Digests)
+		batch.issuerNumbers = job.IssuerNumbers
+		x.addBatch(batch)
 	}
 }
 
@@ -182,7 +188,11 @@ func (x *index) addBatch(batch *indexedBatch) {
 	}
 	for i := range batch.header.Count {
 		key := maphash.Comparable(x.seed, batch.getIDHash(i))
-		if _, isKnown := label.entries[key]; isOwn || !isKnown {
+		_, isKnown := label.entries[key]
+		if !isKnown && i < len(batch.issuerNumbers) {
+			label.issuerCounts[batch.issuerNumbers[i]]++
+		}
+		if isOwn || !isKnown {
 			label.entries[key] = idLocation{int32(len(label.batchList) - 1), int32(i)}
 		}
 	}
@@ -206,7 +216,8 @@ func (x *index) hasBatch(tip roundrecord.Tip) bool {
 // openLabel returns the index of label, which it creates if needed. The caller holds the mutex.
 func (x *index) openLabel(label uint64) *labelIndex {
 	if x.labels[label] == nil {
-		x.labels[label] = &labelIndex{entries: map[uint64]idLocation{}, batches: map[protocol.Hash]*indexedBatch{}, excessBatches: map[uint64]bool{}}
+		x.labels[label] = &labelIndex{entries: map[uint64]idLocation{}, batches: map[protocol.Hash]*indexedBatch{},
+			excessBatches: map[uint64]bool{}, issuerCounts: map[uint16]int{}}
 	}
 	return x.labels[label]
 }
@@ -282,7 +293,7 @@ func (x *index) recordCutoffs(previousRound, sealedRound uint64) {
 	defer x.mutex.Unlock()
 	for number, label := range x.labels {
 		if previousRound < number && number <= sealedRound {
-			label.sealedCount = len(label.entries)
+			label.sealedCount, label.sealedIssuerCounts = len(label.entries), maps.Clone(label.issuerCounts)
 		}
 	}
 }
@@ -292,6 +303,17 @@ func (x *index) countLateIDs(label uint64) int {
 	x.mutex.RLock()
 	defer x.mutex.RUnlock()
 	return len(x.getLabel(label).entries) - x.getLabel(label).sealedCount
+}
+
+// countIssuerIDs returns the number of distinct IDs of one issuer in label, or only of those after its cutoff.
+func (x *index) countIssuerIDs(label uint64, issuerNumber uint16, onlyLate bool) int {
+	x.mutex.RLock()
+	defer x.mutex.RUnlock()
+	count := x.getLabel(label).issuerCounts[issuerNumber]
+	if onlyLate {
+		count -= x.getLabel(label).sealedIssuerCounts[issuerNumber]
+	}
+	return count
 }
 
 // countRoundRows returns the size of round so far. It takes the IDs of its label until

@@ -40,8 +40,10 @@ type storedBody struct {
 	IDs compactIDs
 	// Holders have synced data. Without any, the coordinator syncs it with the header.
 	Holders batchstore.Holders
-	data    []byte
-	digests []protocol.Hash
+	// IssuerNumbers has an entry for each ID, if the label has shares.
+	IssuerNumbers []uint16
+	data          []byte
+	digests       []protocol.Hash
 }
 
 // storedBatch is a verified batch. Sender and IsUnordered are those of intake.BatchVerified.
@@ -79,6 +81,8 @@ type labelRoom struct {
 	labelScreening
 	// Quota also counts copies. Submissions beyond TransitCapacity must wait for earlier batches.
 	Quota, TransitCapacity int
+	// Issuers is indexed by issuer number. It is empty if the label has no shares.
+	Issuers []issuerRoom `cbor:",omitempty"`
 	// DeliveryDelay is how long the oldest batch of the label's lane has waited for a quorum of holders.
 	DeliveryDelay time.Duration `cbor:",omitempty"`
 }

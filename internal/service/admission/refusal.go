@@ -82,12 +82,12 @@ func (c conditions) checkLabel(label uint64) *wire.Problem {
 }
 
 // getCapacity returns how many new submissions of label this entry can promise
-// to publish, and the refusal for those beyond that.
-func (s *Service) getCapacity(c conditions, label uint64) (capacity int, problem *wire.Problem) {
+// to publish, and the refusal for those beyond that. excessCount of them may exceed max_round_size.
+func (s *Service) getCapacity(c conditions, label uint64, excessCount int) (capacity int, problem *wire.Problem) {
 	maxRoundSize := c.window.Configuration.Settings(label).MaxRoundSize
 	// Peers ack at most max_round_size submissions of one source, rebatched copies included.
 	ownCount, batchCount := s.index.countOwn(label)
-	capacity = maxRoundSize - max(s.CountSubmissions(label), ownCount)
+	capacity = maxRoundSize - max(s.CountSubmissions(label)-excessCount, ownCount)
 	problem = wire.NewProblem(wire.CodeRoundFull, "label %d has reached max_round_size %d", label, maxRoundSize).
 		WithRetryAfter(backlogRetryDelay)
 	applyLimit := func(limit int, refusal *wire.Problem) {
@@ -120,7 +120,8 @@ func (s *Service) getCapacity(c conditions, label uint64) (capacity int, problem
 
 // screenLabel is getCapacity for submissions that have arrived, and so warns of a limit that an administrator can raise.
 func (s *Service) screenLabel(c conditions, label uint64) (screened labelScreening) {
-	if screened.Capacity, screened.Problem = s.getCapacity(c, label); screened.Capacity == 0 && screened.Problem.Reason != "" {
+	screened.Capacity, screened.Problem = s.getCapacity(c, label, countReservedRows(c.window.Configuration.Settings(label)))
+	if screened.Capacity == 0 && screened.Problem.Reason != "" {
 		s.capacityWarnings.Do(func() {
 			s.config.Logger.Warn("refusing new submissions", "label", label, "limit", screened.Problem.Reason,
 				"submission_count", s.CountSubmissions(label))
@@ -136,7 +137,7 @@ func (s *Service) GetOpenCapacity() (capacity int, problem *wire.Problem) {
 	if problem := current.checkLabel(label); problem != nil {
 		return 0, problem
 	}
-	return s.getCapacity(current, label)
+	return s.getCapacity(current, label, 0)
 }
 
 // estimateDiskBytesPerRow returns the disk space that one stored submission needs until

@@ -41,6 +41,7 @@ func (s *Service) getRoom(current conditions, label uint64) labelRoom {
 	s.deleteLanesBelow(current.window.ClosedRound)
 	s.replaceExcessLane(label)
 	room := labelRoom{labelScreening: s.screenLabel(current, label), TransitCapacity: s.getTransitCapacity(current, label)}
+	room.Issuers = s.getIssuerRooms(current, label, room.Capacity)
 	room.DeliveryDelay = time.Duration(s.openLane(label).deliveryDelay.Load())
 	if !s.hasBacklog(current, label) {
 		ownCount, _ := s.index.countOwn(label)
@@ -60,12 +61,14 @@ func (s *Service) appendParcel(stored storedParcel) (batch *indexedBatch, proble
 	s.laneMutex.Lock()
 	defer s.laneMutex.Unlock()
 	room := s.getRoom(current, label)
-	fitsCapacity := count-stored.copyCount <= room.Capacity && count <= room.Quota
+	fitsCapacity := count-stored.copyCount <= room.Capacity && count <= room.Quota &&
+		room.fitsShares(stored.Body.IssuerNumbers, stored.copyCount)
 	if !fitsCapacity || count > room.TransitCapacity {
 		return nil, problemPaced, fitsCapacity
 	}
 	signed := s.openLane(label).Append(s.config.Signer, count, stored.IDRoot, stored.Key.BodyHash)
 	batch = newIndexedBatch(signed.Header, stored.Body.IDs, stored.Body.digests)
+	batch.issuerNumbers = stored.Body.IssuerNumbers
 	verified := storedBatch{Sender: s.config.Self, Batch: signed, Body: stored.Body}.newResult()
 	if verified.IsOnWorkers {
 		batch.isSynced, batch.signature = make(chan struct{}), signed.Signature
@@ -80,7 +83,7 @@ func (s *Service) appendParcel(stored storedParcel) (batch *indexedBatch, proble
 // newResult returns b for the machine, which stores a body without holders in the same commit as the header.
 func (b storedBatch) newResult() intake.BatchVerified {
 	verified := intake.BatchVerified{
-		Sender: b.Sender, Batch: b.Batch, IDs: b.Body.IDs, Digests: b.Body.digests,
+		Sender: b.Sender, Batch: b.Batch, IDs: b.Body.IDs, Digests: b.Body.digests, IssuerNumbers: b.Body.IssuerNumbers,
 		IsOnWorkers: b.Body.Holders != 0, IsUnordered: b.IsUnordered,
 	}
 	if !verified.IsOnWorkers {

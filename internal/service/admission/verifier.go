@@ -230,6 +230,7 @@ func (v *verifier) parseFrame(sender int, frame batchFrame) (received receivedBa
 	for i, submission := range submissions {
 		received.candidates = append(received.candidates, newCandidate(submission, ids[i]))
 	}
+	v.numberIssuers(received.candidates)
 	body := newStoredBody(frame.Body, roundrecord.EncodeIDs(ids), received.candidates)
 	received.storedBatch = storedBatch{Sender: sender, IsUnordered: true, Batch: frame.Batch, Body: body}
 	return received, !errors.Is(err, roundrecord.ErrWrongBody)

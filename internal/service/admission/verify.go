@@ -24,6 +24,9 @@ type candidate struct {
 	problem *wire.Problem
 	// parcel replaces entry.batch on a worker.
 	parcel *parcel
+	// issuerNumber is set only if the label has shares.
+	issuerNumber    uint16
+	hasIssuerNumber bool
 	// These are those of its request, and are set during a pass.
 	isRebatch, isVerified bool
 }
