@@ -49,6 +49,10 @@ type Options struct {
 	// FollowOutputs look for a transcript before they ask the operators. For a network
 	// that has ended, it also replaces operators that fail. It can be a predecessor's mirror.
 	Mirror string
+	// RosterDirectory, if set, keeps the verified roster changes across runs, in one file for each network. A new
+	// client then finds the present operators, and refuses what the keys of a retired roster sign. Processes can
+	// share it. OnRetry hears of a failure to read or write it.
+	RosterDirectory string
 	// VerifierPool, if set, divides the proofs of each round among its workers, for GetVerifiedOutputs,
 	// ScanVerifiedRound and FollowOutputs. OnRetry hears of each round that is verified without one of them.
 	VerifierPool *transcript.Pool
@@ -119,6 +123,8 @@ func New(network *protocol.Network, options Options) *Client {
 		HTTPClient: fetch.NewHTTPClient(options.Transport),
 		Successors: options.Successors,
 		Mirror:     options.Mirror,
+
+		RosterDirectory: options.RosterDirectory,
 	})
 	return addClient(new(sync.Map), tracker, options)
 }
@@ -149,8 +155,9 @@ func (c *Client) wrapTracker(tracker *handover.Tracker, err error) (*Client, err
 	return addClient(c.clients, tracker, c.options), nil
 }
 
-// Network returns the network file.
-func (c *Client) Network() *protocol.Network { return c.network }
+// Network returns the network file, which also knows the roster changes that the client has verified so far.
+// Its Operators are those of the file: see GetRoster and protocol.Network.ForRound.
+func (c *Client) Network() *protocol.Network { return c.view.Network() }
 
 // TrustedIssuers returns Options.TrustedIssuers or its default. It is empty if any issuer is allowed.
 func (c *Client) TrustedIssuers() []protocol.PublicKey { return slices.Clone(c.options.TrustedIssuers) }

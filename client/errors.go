@@ -41,8 +41,8 @@ type RequestError = failover.RequestError
 type Failure = failover.Failure
 
 // ForkError holds two quorum-signed headers that cannot be in one chain: they
-// differ for one round, or Second does not name First as its predecessor. The
-// network has left its fault model. Stop paying out, and keep both as evidence.
+// differ for one round, Second does not name First as its predecessor, or Second contradicts
+// the roster change in First. The network has left its fault model. Stop paying out, and keep both as evidence.
 type ForkError = netview.ForkError
 
 // GetProblemCode returns the code of the refusal that caused err, or "".
@@ -54,6 +54,9 @@ func GetAwaitingProblem(err error) *wire.Problem { return fetch.GetAwaitingProbl
 
 // IsLocalFailure reports whether this machine or its proxy caused err, and not an operator.
 func IsLocalFailure(err error) bool { return fetch.IsLocalFailure(err) }
+
+// GetFork returns the first *ForkError among the headers and roster changes that the client has verified, or nil.
+func (c *Client) GetFork() error { return c.view.Headers.GetFork() }
 
 // CheckHeaderLink returns a *ForkError unless next, the verified header of the
 // round after previous, names previous as its predecessor.

@@ -13,10 +13,20 @@ import (
 // without failover, for monitors and load generators. A refusal is returned as a *wire.Problem.
 type Endpoint = apiclient.Endpoint
 
+// GetRoster returns the network with the operators and the threshold of the round after the highest verified header.
+func (c *Client) GetRoster() *protocol.Network {
+	return c.view.FindRoster(c.view.Headers.GetLatestRound() + 1)
+}
+
 // GetOperator returns the endpoint of the operator with that index in GetRoster, or nil
 // if there is none.
 func (c *Client) GetOperator(index int) *Endpoint {
 	return c.rosters.GetActive().GetEndpoint(index)
+}
+
+// GetRoundOperator is GetOperator for the roster of round, to which the indexes in that round's records refer.
+func (c *Client) GetRoundOperator(round uint64, index int) *Endpoint {
+	return c.rosters.Find(round).GetEndpoint(index)
 }
 
 // GetOpenRound returns the label for a submission that is encrypted now. It sends
@@ -32,7 +42,8 @@ func (c *Client) FetchOpenRound(ctx context.Context) (uint64, error) {
 	return c.tracker.FetchOpenRound(ctx)
 }
 
-// VerifyReceipt checks offline that a quorum signed for receipt.SubmissionID.
+// VerifyReceipt checks offline that a quorum signed for receipt.SubmissionID. It goes by the roster changes
+// that the client knows, so call RefreshConfiguration before it checks a receipt from another source.
 // Receipts of one batch share their signature checks.
 func (c *Client) VerifyReceipt(receipt *protocol.Receipt) error {
 	return c.view.VerifyReceipt(receipt)
@@ -74,7 +85,7 @@ func (c *Client) Configuration() *protocol.Configuration {
 	return c.view.Configuration()
 }
 
-// RefreshConfiguration adopts the latest amendments that any responsive operator
+// RefreshConfiguration adopts the latest amendments and roster changes that any responsive operator
 // can prove. Later requests use the amended addresses. For a network that has ended,
 // the proof can also come from Options.Mirror or the operators of Options.Successors.
 func (c *Client) RefreshConfiguration(ctx context.Context) error {

@@ -118,7 +118,7 @@ func (s *submitter) measureBatch(submissions []*protocol.Submission) int {
 	submissions = submissions[:min(len(submissions), batchSize)]
 	view, label := s.tracker.View, submissions[0].Label()
 	count := slices.IndexFunc(submissions, func(other *protocol.Submission) bool {
-		return other.Label() != label && view.FindRoster(other.Label()).ID != view.FindRoster(label).ID
+		return other.Label() != label && view.FindRoster(other.Label()).GetFirstLabel() != view.FindRoster(label).GetFirstLabel()
 	})
 	if count < 0 {
 		return len(submissions)

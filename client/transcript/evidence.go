@@ -45,6 +45,7 @@ func (f *Fetcher) ReadEvidence(
 // VerifyEvidence runs verify.ConfiguredEvidence with the client's amendments. It first asks the operators
 // for later ones, if it needs them to know the key. Without an answer, the error wraps protocol.ErrUnknownKey.
 func (f *Fetcher) VerifyEvidence(ctx context.Context, item protocol.Evidence, files fs.FS) error {
+	f.findSigners(item)
 	verifyItem := func() error {
 		configuration, configuredRound := f.view.GetConfiguredState()
 		return verify.ConfiguredEvidence(ctx, configuration, configuredRound, item, files)
@@ -54,6 +55,18 @@ func (f *Fetcher) VerifyEvidence(ctx context.Context, item protocol.Evidence, fi
 	}
 	f.tracker.RefreshKeys()
 	return verifyItem()
+}
+
+// findSigners reports whether item has valid records under the roster of its round. If a roster
+// change that the client has missed can explain a failure, it first asks the operators.
+func (f *Fetcher) findSigners(item protocol.Evidence) bool {
+	evidence, err := roundrecord.DecodeEvidence(item)
+	hasValidRecords := func() bool { return err == nil && evidence.VerifyRecords(f.view.FindRoster(item.Round)) == nil }
+	if isValid := hasValidRecords(); isValid || err != nil || f.view.IsRosterDetermined(item.Round+1) {
+		return isValid
+	}
+	f.tracker.RefreshKeys()
+	return hasValidRecords()
 }
 
 // VerifySavedEvidence runs VerifyEvidence on private copies of the files in directory,
@@ -78,10 +91,10 @@ func (f *Fetcher) downloadEvidence(ctx context.Context, url string, files *downl
 		return nil, fetch.NewInvalidResponseError("expected the evidence list of /v1/evidence")
 	}
 	for _, item := range list.Evidence {
-		evidence, err := roundrecord.DecodeEvidence(item)
-		if err != nil || evidence.VerifyRecords(f.view.Verifier) != nil {
+		if !f.findSigners(item) {
 			continue // It fails verification whatever its files hold.
 		}
+		evidence, _ := roundrecord.DecodeEvidence(item)
 		for _, hash := range evidence.Files() {
 			file := protocol.ManifestEntry{Name: hash.String(), Size: evidence.GetMaxFileSize(), Hash: hash}
 			if err := download.FetchWholeFile(ctx, f.httpClient, url+"/files", file, files, download.MeteredResponse{}); err != nil {

@@ -261,7 +261,7 @@ func (e *export) verifyFiles(ctx context.Context, manifest protocol.Manifest, me
 	if method.verifyTranscript != nil {
 		return e.acceptVerdict(method.verifyTranscript(ctx, e.files))
 	}
-	return e.acceptVerdict(verify.Transcript(ctx, e.fetcher.network, e.files))
+	return e.acceptVerdict(verify.Transcript(ctx, e.fetcher.view.Network(), e.files))
 }
 
 // acceptVerdict takes the results of verify.Transcript.

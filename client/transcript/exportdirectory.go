@@ -59,7 +59,7 @@ func (e *export) listExportedNames(round uint64) (names []string, err error) {
 		} else if err != nil {
 			return nil, err
 		}
-		earlier, err := protocol.ParseManifest(e.fetcher.network, text)
+		earlier, err := protocol.ParseManifest(e.fetcher.view.Network(), text)
 		if name == protocol.ManifestFile && (err != nil || earlier.Round != round) {
 			return nil, fmt.Errorf("%s holds a %s that is not for round %d of this network: %w", e.files.Directory,
 				name, round, fs.ErrExist)

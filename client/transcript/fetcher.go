@@ -11,13 +11,11 @@ import (
 	"petrel.example/petrel/internal/failover"
 	"petrel.example/petrel/internal/handover"
 	"petrel.example/petrel/internal/netview"
-	"petrel.example/petrel/protocol"
 )
 
 // Fetcher gets the transcripts of one network from its operators, a URL or a directory.
 // It is safe for concurrent use.
 type Fetcher struct {
-	network    *protocol.Network
 	httpClient *http.Client
 	tracker    *handover.Tracker
 	view       *netview.View
@@ -41,7 +39,6 @@ type holderState struct {
 // NewFetcher is for package client. Programs call Client.Transcripts.
 func NewFetcher(t *handover.Tracker, pool *Pool) *Fetcher {
 	return &Fetcher{
-		network:    t.View.Network(),
 		httpClient: t.HTTPClient,
 		tracker:    t,
 		view:       t.View,

@@ -33,8 +33,8 @@ var (
 	errNoTranscript = errors.New("no transcript")
 )
 
-// trimTranscriptURL accepts the URL of the manifest for that of its directory.
-func trimTranscriptURL(url string) string {
+// TrimURL accepts the URL of the manifest for that of its directory.
+func TrimURL(url string) string {
 	path, query := wire.SplitLocation(url)
 	return strings.TrimRight(strings.TrimSuffix(path, "/"+protocol.ManifestFile), "/") + query
 }
@@ -49,7 +49,7 @@ func isFileMismatch(err error) bool {
 // or missing file, so the verifier then runs again to name the first check that fails.
 func (e *export) saveFromLocation(ctx context.Context, location string) (err error) {
 	if wire.IsURL(location) {
-		location = trimTranscriptURL(location)
+		location = TrimURL(location)
 		err = e.saveFromURL(ctx, location)
 	} else {
 		err = e.saveFromDirectory(ctx, location)
@@ -62,7 +62,7 @@ func (e *export) saveFromLocation(ctx context.Context, location string) (err err
 
 // saveFromURL saves the transcript whose files are under url.
 func (e *export) saveFromURL(ctx context.Context, url string) error {
-	url = trimTranscriptURL(url)
+	url = TrimURL(url)
 	err := e.saveFromServer(ctx, url)
 	if httpClient := explainByReplicas(ctx, e.httpClient, url, err); httpClient != nil {
 		return e.saveFromReplicas(ctx, httpClient, url)
@@ -140,7 +140,7 @@ func (f *Fetcher) fetchManifest(
 }
 
 func (f *Fetcher) parseManifest(manifestText, headerText []byte) (protocol.Manifest, protocol.Header, error) {
-	manifest, manifestErr := protocol.ParseManifest(f.network, manifestText)
+	manifest, manifestErr := f.view.ParseManifest(manifestText)
 	header, headerErr := protocol.ParseSignedHeader(headerText)
 	err := errors.Join(manifestErr, headerErr)
 	if err == nil {
@@ -161,7 +161,7 @@ func (f *Fetcher) checkManifest(manifest protocol.Manifest, header protocol.Sign
 		roundrecord.NewManifestEntry(protocol.HeaderFile, header.Encode())) {
 		return fmt.Errorf("%s does not match the manifest", protocol.HeaderFile)
 	}
-	return manifest.CheckSize(header.InputCount, f.network.OperatorCount())
+	return manifest.CheckSize(header.InputCount, f.view.FindRoster(header.Round).OperatorCount())
 }
 
 // verifyCopy runs the verifier on the transcript at location, whatever its files hold. It keeps the
@@ -174,7 +174,7 @@ func (e *export) verifyCopy(ctx context.Context, location string) error {
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	manifest, _ := protocol.ParseManifest(e.fetcher.network, text) // The verifier reports the error.
+	manifest, _ := e.fetcher.view.ParseManifest(text) // The verifier reports the error.
 	e.files.DiscardFiles(func(file *download.File) bool {
 		entry, _ := manifest.FindFile(file.Entry.Name)
 		return file.Entry.Name != protocol.ManifestFile && entry != file.Entry
@@ -192,8 +192,8 @@ func (e *export) verifyCopy(ctx context.Context, location string) error {
 			}
 			header, _ := protocol.ParseSignedHeader(text)
 			return entry.Size, newManifestFailure(manifest, verify.ClassFileContent,
-				manifest.CheckSize(header.InputCount, e.fetcher.network.OperatorCount()))
+				manifest.CheckSize(header.InputCount, e.fetcher.view.FindRoster(header.Round).OperatorCount()))
 		}
 	}
-	return e.acceptVerdict(verify.Transcript(ctx, e.fetcher.network, files))
+	return e.acceptVerdict(verify.Transcript(ctx, e.fetcher.view.Network(), files))
 }

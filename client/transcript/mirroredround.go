@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"path"
 
 	"petrel.example/petrel/client/internal/published"
 	"petrel.example/petrel/client/wire"
@@ -17,6 +18,7 @@ import (
 var ErrBadHeaderFile = errors.New("bad header file")
 
 // ReadHeader returns the verified header in the file at location, which is a path or a URL of a mirror.
+// It takes the header's roster from the manifest or the amendments beside it, if the client does not know that.
 func (f *Fetcher) ReadHeader(ctx context.Context, location string) (protocol.SignedHeader, error) {
 	text, err := fetch.ReadLocation(ctx, f.mirror.HTTPClient, location, protocol.MaxHeaderFileSize)
 	if errors.Is(err, fetch.ErrOversize) {
@@ -25,7 +27,38 @@ func (f *Fetcher) ReadHeader(ctx context.Context, location string) (protocol.Sig
 	if err != nil {
 		return protocol.SignedHeader{}, fmt.Errorf("%s: %w", secret.RedactURLs(location), err)
 	}
-	return DecodeHeaderFile(f.network, secret.RedactURLs(location), text)
+	header, err := DecodeHeaderFile(f.view.Network(), secret.RedactURLs(location), text)
+	if errors.Is(err, protocol.ErrWrongRoster) {
+		file, query := wire.SplitLocation(location)
+		directory, name := path.Split(file)
+		proofName := wire.MirrorAmendmentsFile
+		if name == protocol.HeaderFile {
+			proofName = protocol.ManifestFile
+		}
+		if err := f.ReadRosters(ctx, directory+proofName+query); err != nil {
+			return protocol.SignedHeader{}, err
+		}
+		return DecodeHeaderFile(f.view.Network(), secret.RedactURLs(location), text)
+	}
+	return header, err
+}
+
+// ReadRosters verifies and adopts the roster changes in the manifest or the amendments at location, a path or a URL.
+func (f *Fetcher) ReadRosters(ctx context.Context, location string) error {
+	text, err := fetch.ReadLocation(ctx, f.mirror.HTTPClient, location, fetch.MaxAmendmentsSize)
+	var document *wire.Amendments
+	if err == nil {
+		document, err = fetch.DecodeDocument[wire.Amendments](text, fetch.MaxAmendmentsSize)
+	}
+	if err == nil {
+		if err = f.view.AdoptRosters(document.Rosters); err != nil {
+			err = fmt.Errorf("%w: %w", ErrBadHeaderFile, err)
+		}
+	}
+	if err != nil {
+		return fmt.Errorf("roster changes in %s: %w", secret.RedactURLs(location), err)
+	}
+	return nil
 }
 
 // DecodeHeaderFile parses and verifies text, the content of the header file at location.

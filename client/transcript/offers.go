@@ -174,11 +174,12 @@ func (e *export) saveFromOperators(ctx context.Context, header protocol.Header) 
 		isDamaged := errors.Is(failure.Err, fetch.ErrDamagedFile) || errors.Is(failure.Err, errBadManifest)
 		return !isDamaged && (e.options.Operator == 0 || !errors.Is(failure.Err, fetch.ErrInvalidResponse))
 	})
-	if len(damaged) == 0 || (e.options.Operator == 0 && len(damaged) < failed.GetRoster().Quorum) {
+	roster := failover.GetAskedRoster(failed)
+	if len(damaged) == 0 || (e.options.Operator == 0 && len(damaged) < roster.Quorum) {
 		return err
 	}
 	transcript, verdict := e.fetcher.verifyLocation(ctx, e.fetcher.httpClient,
-		failed.GetRoster().GetEndpoint(damaged[0].Operator).FormatTranscriptURL(header.Round), &header, ExportOptions{})
+		roster.GetEndpoint(damaged[0].Operator).FormatTranscriptURL(header.Round), &header, ExportOptions{})
 	if verdict == nil {
 		transcript.Close()
 	}

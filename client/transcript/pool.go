@@ -169,10 +169,10 @@ func (e *export) saveWithWorkers(
 	for _, w := range workers {
 		layout.Endpoints = append(layout.Endpoints, pool.Endpoint{Weight: w.weight})
 	}
-	request := rangeRequest{Network: f.network.Encode(), Manifest: manifest.Encode(), Origin: method.origin,
+	request := rangeRequest{Network: f.view.Network().Encode(), Manifest: manifest.Encode(), Origin: method.origin,
 		Timeout: method.timeout, HedgeDelay: f.rosters.HedgeDelay, RetryTimeout: f.rosters.RetryTimeout}
 	method.verifyTranscript = func(ctx context.Context, files fs.FS) (*verify.Report, error) {
-		return verify.TranscriptWithWorkers(ctx, f.network, files,
+		return verify.TranscriptWithWorkers(ctx, f.view.Network(), files,
 			func(rowCount int) []int { return layout.GetPartition(rowCount).Bounds },
 			func(ctx context.Context, jobs []verify.RangeJob) ([]verify.PayloadSum, error) {
 				return runRanges(ctx, workers, request, jobs)

@@ -64,7 +64,7 @@ func (f *Fetcher) fetchReplicaManifest(
 		manifestText, err = fetch.ReadLocation(ctx, httpClient, file, protocol.MaxManifestSize)
 		if err != nil {
 			return err
-		} else if _, err := protocol.ParseManifest(f.network, manifestText); err != nil {
+		} else if _, err := f.view.ParseManifest(manifestText); err != nil {
 			return fetch.NewInvalidResponseError("%w", err)
 		}
 		return nil

@@ -1,10 +1,12 @@
 package main
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"net/http"
 	"os"
+	"path/filepath"
 	"strconv"
 	"time"
 
@@ -25,10 +27,12 @@ func addClientFlags(command *cobra.Command) (newClient func() (*client.Client, e
 // bindClientFlags is addClientFlags for a command that has more flags for options.
 func bindClientFlags(command *cobra.Command, options *client.Options) (newClient func() (*client.Client, error)) {
 	loadNetwork := addNetworkFlag(command)
+	amendmentsPath := command.Flags().String("amendments", "",
+		"start from the rosters, addresses and keys in `FILE`, a saved /v1/amendments")
 	command.Flags().IntSliceVar(&options.PreferredEntries, "prefer", nil, "try the operators with these `INDEXES` first, such as 3,7")
 	command.Flags().DurationVar(&options.RetryTimeout, "timeout", client.DefaultRetryTimeout, "how long to retry a request that operators refuse with a retry hint")
 	successorPaths := command.Flags().StringArray("successor", nil, "network `FILE` of a successor network, if the operators do not serve it (repeatable)")
-	options.OnRetry = newRetryReporter(command)
+	options.OnRetry, options.RosterDirectory = newRetryReporter(command), getRosterDirectory()
 	return func() (*client.Client, error) {
 		network, err := loadNetwork()
 		if err != nil {
@@ -37,11 +41,6 @@ func bindClientFlags(command *cobra.Command, options *client.Options) (newClient
 		if err := checkPositiveDuration("timeout", options.RetryTimeout); err != nil {
 			return nil, err
 		}
-		for _, index := range options.PreferredEntries {
-			if err := checkOperatorIndex(network, "prefer", index); err != nil {
-				return nil, err
-			}
-		}
 		for _, path := range *successorPaths {
 			successor, err := protocol.LoadNetwork(path)
 			if err != nil {
@@ -49,9 +48,24 @@ func bindClientFlags(command *cobra.Command, options *client.Options) (newClient
 			}
 			options.Successors = append(options.Successors, successor)
 		}
-		return client.New(network, *options), nil
+		source, err := adoptSavedAmendments(client.New(network, *options), *amendmentsPath)
+		for i := 0; i < len(options.PreferredEntries) && err == nil; i++ {
+			err = checkOperatorIndex(command.Context(), source, "prefer", options.PreferredEntries[i])
+		}
+		return source, err
 	}
 }
+
+// getRosterDirectory returns where all commands keep the roster changes, or "" without a state directory.
+func getRosterDirectory() string {
+	directory, err := getStateDirectory()
+	if err != nil {
+		return ""
+	}
+	return filepath.Join(directory, "rosters")
+}
+
+func newClientOptions() client.Options { return client.Options{RosterDirectory: getRosterDirectory()} }
 
 // addIssuerClientFlags adds the flags of a command that can sign without a connection,
 // and returns a function that makes the client.
@@ -71,18 +85,23 @@ func addIssuerClientFlags(command *cobra.Command) (newClient func() (*client.Cli
 // has the verified amendments of that saved /v1/amendments, and sends no request.
 func newAmendedClient(network *protocol.Network, amendmentsPath string) (*client.Client, error) {
 	if amendmentsPath == "" {
-		return client.New(network, client.Options{}), nil
+		return client.New(network, newClientOptions()), nil
 	}
 	return adoptSavedAmendments(newOfflineClient(network), amendmentsPath)
 }
 
-// adoptSavedAmendments returns source with the verified amendments of the saved /v1/amendments at path.
+// adoptSavedAmendments returns source with the verified amendments of the saved /v1/amendments at path, if any.
 func adoptSavedAmendments(source *client.Client, path string) (*client.Client, error) {
+	if path == "" {
+		return source, nil
+	}
 	document, err := readAmendments(path)
 	if err != nil {
 		return nil, err
 	}
-	if err := source.AdoptAmendments(&document); err != nil {
+	if err := source.AdoptAmendments(&document); err != nil && err == source.GetFork() {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	} else if err != nil {
 		return nil, newUsageError("%s: %w", path, err)
 	}
 	return source, nil
@@ -104,7 +123,7 @@ func readAmendments(path string) (document wire.Amendments, err error) {
 }
 
 func newOfflineClient(network *protocol.Network) *client.Client {
-	return client.New(network, client.Options{Transport: offlineTransport{}})
+	return client.New(network, client.Options{Transport: offlineTransport{}, RosterDirectory: getRosterDirectory()})
 }
 
 // offlineTransport sends nothing.
@@ -133,21 +152,32 @@ func checkPositiveDuration(flagName string, duration time.Duration) error {
 	return nil
 }
 
-func checkOperatorIndex(network *protocol.Network, flagName string, index int) error {
-	if index < 1 || index > network.OperatorCount() {
-		return newUsageError("--%s %d: expected an operator index from 1 to %d", flagName, index, network.OperatorCount())
+// checkOperatorIndex accepts an index of any roster. Before it refuses a high one, it asks for roster changes.
+func checkOperatorIndex(ctx context.Context, source *client.Client, flagName string, index int) error {
+	countOperators := func() int {
+		count := source.Network().OperatorCount()
+		for _, change := range source.Network().ListRosterChanges() {
+			count = max(count, change.Roster.OperatorCount())
+		}
+		return count
+	}
+	if index > countOperators() && index <= protocol.MaxOperatorCount && source.GetOpenRound() > protocol.KeyDelay {
+		source.RefreshConfiguration(ctx) // After a failure, the known rosters decide.
+	}
+	if index < 1 || index > countOperators() {
+		return newUsageError("--%s %d: expected an operator index from 1 to %d", flagName, index, countOperators())
 	}
 	return nil
 }
 
 // addExportFlags adds --operator and returns a function that makes the options
 // of a transcript download, which reports to progress.
-func addExportFlags(command *cobra.Command) (newOptions func(*protocol.Network) (client.ExportOptions, error), progress *progressLine) {
-	operator := command.Flags().Int("operator", 0, "take the transcript of the operator with this `INDEX` (default any)")
+func addExportFlags(command *cobra.Command) (newOptions func(*client.Client) (client.ExportOptions, error), progress *progressLine) {
+	operator := command.Flags().Int("operator", 0, "take the transcript of the operator with this `INDEX` in the round's roster (default any)")
 	progress = &progressLine{command: command, title: "Downloading"}
-	return func(network *protocol.Network) (options client.ExportOptions, err error) {
+	return func(source *client.Client) (options client.ExportOptions, err error) {
 		if command.Flags().Changed("operator") {
-			err = checkOperatorIndex(network, "operator", *operator)
+			err = checkOperatorIndex(command.Context(), source, "operator", *operator)
 		}
 		return client.ExportOptions{Operator: *operator, OnProgress: progress.addProgress}, err
 	}, progress

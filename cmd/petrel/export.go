@@ -27,7 +27,7 @@ run "petrel verify --transcript DIR".`,
 		if err != nil {
 			return err
 		}
-		options, err := newOptions(source.Network())
+		options, err := newOptions(source)
 		if err != nil {
 			return err
 		}

@@ -49,8 +49,10 @@ func TestEncryptAndAuthorizeTakeARotatedKeyFromSavedAmendments(t *testing.T) {
 	s.runCommand(signed, "submit --encrypted STATE").expectExit(0, `"round":30`)
 }
 
-func fetchAmendments(cluster *apitest.Cluster) string {
-	response := cryptotest.Must(http.Get(cluster.Servers[0].URL + "/v1/amendments"))
+func fetchAmendments(cluster *apitest.Cluster) string { return fetchAmendmentsAt(cluster.Servers[0]) }
+
+func fetchAmendmentsAt(server *apitest.Server) string {
+	response := cryptotest.Must(http.Get(server.URL + "/v1/amendments"))
 	defer response.Body.Close()
 	return string(cryptotest.Must(io.ReadAll(response.Body)))
 }

@@ -51,12 +51,17 @@ func newReceiptVerifyCommand() *cobra.Command {
 		Args:  cobra.MaximumNArgs(1),
 	}
 	loadNetwork, isJSON := addNetworkFlag(command), addJSONFlag(command)
+	amendmentsPath := command.Flags().String("amendments", "", "take roster changes from `FILE`, a saved /v1/amendments")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		network, err := loadNetwork()
 		if err != nil {
 			return err
 		}
-		report, err := verifyReceipts(selectInput(command, arguments), network)
+		source, err := adoptSavedAmendments(newOfflineClient(network), *amendmentsPath)
+		if err != nil {
+			return err
+		}
+		report, err := verifyReceipts(selectInput(command, arguments), source.Network())
 		if err != nil {
 			return err
 		}
@@ -180,6 +185,9 @@ func (d *receiptDocument) verifyReceipts(verifier protocol.Verifier) (verdicts [
 		err := d.Verify(verifier)
 		if errors.Is(err, protocol.ErrInvalidSignature) {
 			err = fmt.Errorf("%w: the receipt is altered, or it belongs to another network, such as a successor", err)
+		}
+		if err != nil && d.Round > protocol.KeyDelay {
+			err = fmt.Errorf("%w; if the roster has changed, pass a saved /v1/amendments as --amendments", err)
 		}
 		verdicts = append(verdicts, receiptVerdict{d.SubmissionID, err})
 	}

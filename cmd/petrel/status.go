@@ -63,7 +63,7 @@ are ready and connected, and 3 if none answers.`,
 		if err != nil {
 			return err
 		}
-		source := client.New(network, client.Options{})
+		source := client.New(network, newClientOptions())
 		// Amendments can move operators. If none can be fetched, the table shows why.
 		refreshContext, cancel := context.WithTimeout(command.Context(), 2*time.Second)
 		defer cancel()
@@ -79,7 +79,7 @@ are ready and connected, and 3 if none answers.`,
 
 // summarizeStatus also returns an error if the network has no quorum.
 func summarizeStatus(source *client.Client, answers []client.OperatorStatus) (networkStatus, error) {
-	network, settings, openRound := source.Network(), source.Configuration().LatestSettings(), source.GetOpenRound()
+	network, settings, openRound := source.GetRoster(), source.Configuration().LatestSettings(), source.GetOpenRound()
 	status := networkStatus{NetworkID: network.ID, OpenRound: openRound, NextCutoff: network.Cutoff(openRound),
 		FinalRound: settings.FinalRound, Successor: settings.Successor, Quorum: network.Quorum(),
 		Amendments: source.Configuration().Amendments(protocol.MaxRound)}

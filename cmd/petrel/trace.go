@@ -50,7 +50,7 @@ and why the round was late or an operator was left out.`,
 			}
 		}
 		if *shouldSummarize {
-			return roundsummary.Write(command.OutOrStdout(), source.Network(), round.Header, records)
+			return roundsummary.Write(command.OutOrStdout(), source.Network().ForRound(round.Round), round.Header, records)
 		}
 		return perfetto.WriteTrace(command.OutOrStdout(), source.Network().Cutoff(round.Round), records)
 	}

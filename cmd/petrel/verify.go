@@ -9,6 +9,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"petrel.example/petrel/client"
+	"petrel.example/petrel/client/transcript"
+	"petrel.example/petrel/client/wire"
 	"petrel.example/petrel/internal/tool/audit"
 	"petrel.example/petrel/protocol"
 	"petrel.example/petrel/verify"
@@ -16,10 +18,10 @@ import (
 
 // verifyFlags says what the verify command checks.
 type verifyFlags struct {
-	round, first, last                                 *uint64
-	transcript, mirror, receipts, evidence, amendments string
-	shouldFollow                                       bool
-	isJSON                                             *bool
+	round, first, last                     *uint64
+	transcript, mirror, receipts, evidence string
+	shouldFollow                           bool
+	isJSON                                 *bool
 }
 
 func newVerifyCommand() *cobra.Command {
@@ -51,8 +53,6 @@ copied to $TMPDIR, and removed afterwards.`,
 	flags.StringVar(&selection.mirror, "mirror", "", "read the rounds from the mirror at this `URL` or directory, not from the operators")
 	flags.StringVar(&selection.receipts, "receipts", "", "also check that each receipt in `FILE` was honoured")
 	flags.StringVar(&selection.evidence, "evidence", "", "check the fork report or the evidence of misbehaviour in `FILE`, or at the URL of an operator's /v1/evidence")
-	flags.StringVar(&selection.amendments, "amendments", "",
-		"with --evidence, take the encryption key from `FILE`, a saved /v1/amendments")
 	flags.BoolVar(&selection.shouldFollow, "follow", false, "continue with each round as it is published, by default from the latest")
 	command.MarkFlagsOneRequired("round", "transcript", "from", "follow", "evidence")
 	for _, names := range [][]string{
@@ -62,8 +62,6 @@ copied to $TMPDIR, and removed afterwards.`,
 		{"follow", "mirror"},
 		{"operator", "mirror", "transcript", "evidence"},
 		{"receipts", "evidence"},
-		{"amendments", "round", "from", "transcript"},
-		{"amendments", "follow"},
 	} {
 		command.MarkFlagsMutuallyExclusive(names...)
 	}
@@ -75,7 +73,7 @@ copied to $TMPDIR, and removed afterwards.`,
 		if selection.evidence != "" {
 			return selection.verifyEvidence(command, source)
 		}
-		options, err := newOptions(source.Network())
+		options, err := newOptions(source)
 		if err != nil {
 			return err
 		}
@@ -120,6 +118,7 @@ func (f verifyFlags) verifyRounds(command *cobra.Command, auditor *audit.Auditor
 	if f.receipts == "" {
 		return f.runAuditor(command.Context(), auditor)
 	}
+	f.findRosters(command.Context(), auditor.Client)
 	report, err := verifyReceipts(inputFile{command, f.receipts}, auditor.Client.Network())
 	if err != nil {
 		return err
@@ -137,6 +136,17 @@ func (f verifyFlags) verifyRounds(command *cobra.Command, auditor *audit.Auditor
 		return err
 	}
 	return f.printResult(command, map[string]int{"honoured_receipt_count": report.ValidCount}, "Receipts honoured: %[1]d of %[1]d.", report.ValidCount)
+}
+
+// findRosters takes the roster changes from the source of the rounds. After a failure, the audit names the cause.
+func (f verifyFlags) findRosters(ctx context.Context, source *client.Client) {
+	if f.transcript != "" {
+		source.Transcripts().ReadRosters(ctx, wire.JoinLocation(transcript.TrimURL(f.transcript), protocol.ManifestFile))
+	} else if f.mirror != "" {
+		source.Transcripts().ReadRosters(ctx, wire.JoinLocation(f.mirror, wire.MirrorAmendmentsFile))
+	} else {
+		source.RefreshConfiguration(ctx)
+	}
 }
 
 func (f verifyFlags) runAuditor(ctx context.Context, auditor *audit.Auditor) error {
@@ -158,14 +168,9 @@ func (f verifyFlags) runAuditor(ctx context.Context, auditor *audit.Auditor) err
 	return auditor.VerifyRange(ctx, first, last)
 }
 
-func (f verifyFlags) verifyEvidence(command *cobra.Command, source *client.Client) (err error) {
-	if f.amendments != "" {
-		if source, err = adoptSavedAmendments(source, f.amendments); err != nil {
-			return err
-		}
-	}
+func (f verifyFlags) verifyEvidence(command *cobra.Command, source *client.Client) error {
 	itemCount := 0
-	err = audit.VerifyEvidence(command.Context(), source, f.evidence, func(evidence protocol.Evidence) error {
+	err := audit.VerifyEvidence(command.Context(), source, f.evidence, func(evidence protocol.Evidence) error {
 		itemCount++
 		accusation := ""
 		if evidence.Operator != 0 {

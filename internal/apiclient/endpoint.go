@@ -11,6 +11,8 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"petrel.example/petrel/client/wire"
 	"petrel.example/petrel/internal/fetch"
 	"petrel.example/petrel/internal/netview"
@@ -33,11 +35,12 @@ type Endpoint struct {
 	view       *netview.View
 	roster     *protocol.Network
 	httpClient *http.Client
+	rosterLock *semaphore.Weighted // Held by a request for missing roster changes.
 }
 
 // NewEndpoint returns the endpoint of the operator with index in roster. It records what it verifies in view.
 func NewEndpoint(view *netview.View, httpClient *http.Client, roster *protocol.Network, index int) *Endpoint {
-	return &Endpoint{Index: index, view: view, roster: roster, httpClient: httpClient}
+	return &Endpoint{Index: index, view: view, roster: roster, httpClient: httpClient, rosterLock: semaphore.NewWeighted(1)}
 }
 
 // GetOperator returns the operator's roster entry, with its current addresses.
@@ -66,7 +69,7 @@ func (e *Endpoint) Submit(ctx context.Context, submission *protocol.Submission) 
 	if err != nil {
 		return nil, err
 	}
-	if err := e.checkReceipt(receipt, submission); err != nil {
+	if err := e.checkReceipt(ctx, receipt, submission); err != nil {
 		return nil, err
 	}
 	return receipt, nil
@@ -101,7 +104,7 @@ func (e *Endpoint) SubmitBatchWithProgress(
 			return nil, fetch.NewInvalidResponseError("result %d is neither a receipt nor a known refusal", i)
 		}
 		if result.Receipt != nil {
-			if err := e.checkReceipt(result.Receipt, submissions[i]); err != nil {
+			if err := e.checkReceipt(ctx, result.Receipt, submissions[i]); err != nil {
 				return nil, err
 			}
 			// Receipts of one batch share their acks, and a path drops its spare capacity.
@@ -114,11 +117,12 @@ func (e *Endpoint) SubmitBatchWithProgress(
 	return response.Results, nil
 }
 
-func (e *Endpoint) checkReceipt(receipt *protocol.Receipt, submission *protocol.Submission) error {
+func (e *Endpoint) checkReceipt(ctx context.Context, receipt *protocol.Receipt, submission *protocol.Submission) error {
 	if receipt.SubmissionID != submission.ID(e.view.Network().ID) {
 		return fetch.NewInvalidResponseError("the receipt is for another submission")
 	}
-	if err := e.view.VerifyReceipt(receipt); err != nil {
+	err := e.verifyWithRosters(ctx, submission.Label(), func() error { return e.view.VerifyReceipt(receipt) })
+	if err != nil {
 		return fetch.NewInvalidResponseError("receipt: %w", err)
 	}
 	return nil
@@ -173,9 +177,12 @@ func (e *Endpoint) fetchRound(ctx context.Context, request fetch.Request) (*wire
 	if err != nil {
 		return nil, err
 	}
-	if err := e.view.VerifyHeader(round.SignedHeader); err != nil {
+	err = e.verifyWithRosters(ctx, 0, func() error { return e.view.VerifyHeader(round.SignedHeader) })
+	if err != nil {
 		return nil, fetch.NewInvalidResponseError("%w", err)
 	}
+	// The header is valid without the next roster, but the client must ask that for later rounds.
+	e.verifyWithRosters(ctx, 0, func() error { return e.view.CheckNextRoster(round.Header) })
 	return round, nil
 }
 
@@ -246,7 +253,14 @@ func (e *Endpoint) Lookup(ctx context.Context, id protocol.SubmissionID) (wire.L
 	}
 	// The result follows from the proof alone, whatever else the operator claims.
 	lookup := wire.Lookup{SubmissionID: id, Status: wire.StatusExpired, Proof: claim.Proof}
-	if lookup.Round, err = claim.Proof.Verify(e.view.Network(), e.view.Verifier, id); err != nil {
+	err = e.verifyWithRosters(ctx, 0, func() (err error) {
+		lookup.Round, err = claim.Proof.Verify(e.view.Network(), e.view.GetVerifier(), id)
+		return err
+	})
+	if err == nil && lookup.Round == 0 && len(claim.Proof.Rounds) == 1 { // It relies on the header's final round.
+		err = e.view.CheckNotSuperseded(claim.Proof.Rounds[0].Header.Header)
+	}
+	if err != nil {
 		return wire.Lookup{}, fetch.NewInvalidResponseError("%w", err)
 	} else if lookup.Round != 0 {
 		lookup.Status = wire.StatusPublished
@@ -261,11 +275,12 @@ func (e *Endpoint) Lookup(ctx context.Context, id protocol.SubmissionID) (wire.L
 func (e *Endpoint) GetStatus(ctx context.Context) (*wire.Status, error) {
 	status, err := fetchJSON[wire.Status](ctx, e,
 		fetch.Request{URL: e.FormatURL("/v1/status"), MaxSize: fetch.MaxQuerySize})
-	if err == nil && (status.NetworkID != e.view.Network().ID || status.Operator != e.Index) {
-		return nil, fetch.NewInvalidResponseError("the server is operator %d of network %s", status.Operator,
-			status.NetworkID)
+	if err != nil {
+		return nil, err
+	} else if err := e.verifyWithRosters(ctx, 0, func() error { return e.checkStatus(status) }); err != nil {
+		return nil, fetch.NewInvalidResponseError("%w", err)
 	}
-	return status, err
+	return status, nil
 }
 
 // FormatTranscriptURL returns the URL under which the operator serves the files of a round.

@@ -34,8 +34,8 @@ type RequestError struct {
 	roster *Roster
 }
 
-// GetRoster returns the roster that was asked, to which Failures refers. It is nil if the error has another origin.
-func (e *RequestError) GetRoster() *Roster { return e.roster }
+// GetAskedRoster returns the roster to which the Failures of an error of this package refer.
+func GetAskedRoster(e *RequestError) *Roster { return e.roster }
 
 // Error reports the most significant failure in full and the others by kind.
 func (e *RequestError) Error() string {

@@ -54,9 +54,9 @@ func NewRosters(view *netview.View, httpClient *http.Client, options Options) *R
 // Find returns the roster that signs for round, which can also be a label.
 func (r *Rosters) Find(round uint64) *Roster {
 	members := r.view.FindRoster(round)
-	stored, isStored := r.byID.Load(members.ID)
+	stored, isStored := r.byID.Load(members.GetRosterID())
 	if !isStored {
-		stored, _ = r.byID.LoadOrStore(members.ID, newRoster(r, members, members.OperatorCount(), members.Quorum()))
+		stored, _ = r.byID.LoadOrStore(members.GetRosterID(), newRoster(r, members, members.OperatorCount(), members.Quorum()))
 	}
 	return stored.(*Roster)
 }

@@ -215,7 +215,7 @@ func (t *Tracker) refreshIfOlder(ctx context.Context, maxAge time.Duration) erro
 func (t *Tracker) RefreshConfiguration(ctx context.Context) error {
 	_, err := t.fetchConfigurations(ctx, t.View.HasEnded)
 	t.lastRefresh.Store(&refreshResult{time.Now(), err})
-	return err
+	return t.View.Headers.ExplainFailure(err)
 }
 
 // AdoptAmendments is RefreshConfiguration for a machine without a connection: document is a saved copy of an

@@ -27,7 +27,8 @@ func AskSigners[T any](ctx context.Context, t *Tracker, label uint64, request fa
 // AskHolders calls request for each roster that can serve the data of round, until one succeeds.
 func AskHolders[T any](ctx context.Context, t *Tracker, round uint64, request failover.RosterFunc[T]) (T, error) {
 	listHolders := func() []*failover.Roster { return t.Rosters.ListHolders(round) }
-	return failover.AskRosters(ctx, listHolders, watchRoster(t, round, request))
+	value, err := failover.AskRosters(ctx, listHolders, watchRoster(t, round, request))
+	return value, t.View.Headers.ExplainFailure(err)
 }
 
 // QueryHolders is AskHolders for a small response from any one operator.

@@ -18,9 +18,10 @@ import (
 // Options has the meaning of the fields of client.Options.
 type Options struct {
 	failover.Options
-	HTTPClient *http.Client
-	Successors []*protocol.Network
-	Mirror     string
+	HTTPClient      *http.Client
+	Successors      []*protocol.Network
+	Mirror          string
+	RosterDirectory string
 }
 
 // Tracker follows the amendments of one network, and opens the trackers of its successor and
@@ -49,7 +50,7 @@ func New(network *protocol.Network, options Options) *Tracker {
 	view := netview.New(network)
 	rosters := failover.NewRosters(view, options.HTTPClient, options.Options)
 	mirrorClient := fetch.NewMirrorClient(options.HTTPClient.Transport, options.RetryTimeout)
-	return &Tracker{
+	t := &Tracker{
 		View:       view,
 		Rosters:    rosters,
 		Clock:      &Clock{network: network, view: view, rosters: rosters},
@@ -60,6 +61,10 @@ func New(network *protocol.Network, options Options) *Tracker {
 
 		refreshLock: semaphore.NewWeighted(1),
 	}
+	if options.RosterDirectory != "" {
+		t.useRosterDirectory()
+	}
+	return t
 }
 
 // HasRefreshed reports whether the tracker has tried to learn the amendments.

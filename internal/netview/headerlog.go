@@ -1,9 +1,12 @@
 package netview
 
 import (
+	"cmp"
+	"errors"
 	"fmt"
 	"sync"
 
+	"petrel.example/petrel/internal/fetch"
 	"petrel.example/petrel/protocol"
 )
 
@@ -13,8 +16,8 @@ const (
 )
 
 // ForkError holds two quorum-signed headers that cannot be in one chain: they
-// differ for one round, or Second does not name First as its predecessor. The
-// network has left its fault model. Stop paying out, and keep both as evidence.
+// differ for one round, Second does not name First as its predecessor, or Second contradicts
+// the roster change in First. The network has left its fault model. Stop paying out, and keep both as evidence.
 type ForkError struct {
 	First, Second protocol.SignedHeader
 }
@@ -43,11 +46,15 @@ func CheckHeadersEqual(first, second protocol.SignedHeader) error {
 }
 
 // CheckHeaderPair returns a *ForkError if two verified headers conflict. Only equal and adjacent rounds of one
-// network can.
+// network can, and rounds of one roster that disagree on its replacement.
 func CheckHeaderPair(known, header protocol.SignedHeader) error {
 	switch {
 	case known.NetworkID != header.NetworkID:
 		return nil
+	case contradictsRosterChange(known.Header, header.Header):
+		return &ForkError{known, header}
+	case contradictsRosterChange(header.Header, known.Header):
+		return &ForkError{header, known}
 	case known.Round == header.Round:
 		return CheckHeadersEqual(known, header)
 	case known.Round+1 == header.Round:
@@ -58,16 +65,31 @@ func CheckHeaderPair(known, header protocol.SignedHeader) error {
 	return nil
 }
 
+// contradictsRosterChange reports whether first names a next roster, and second is by the same roster, is not
+// earlier, and does not name that change.
+func contradictsRosterChange(first, second protocol.Header) bool {
+	return !first.NextRosterID.IsZero() && second.RosterID == first.RosterID && second.Round >= first.Round &&
+		(second.NextRosterID != first.NextRosterID || second.NextKeyFirstLabel != first.NextKeyFirstLabel)
+}
+
+// rosterTerm holds the headers of one roster that can conflict with distant rounds. Each is zero until it is seen.
+type rosterTerm struct {
+	announcement protocol.SignedHeader // The earliest that names the next roster.
+	latest       protocol.SignedHeader
+}
+
 // HeaderLog holds the verified headers that a client has seen, from any response,
 // so that it never acts on two histories. It is safe for concurrent use.
 type HeaderLog struct {
 	mutex   sync.Mutex
 	headers map[uint64]protocol.SignedHeader // By round modulo maxLoggedRounds.
-	latest  protocol.Header
-	fork    error // The first *ForkError. It is never cleared.
+	// rosterTerms is indexed by roster_id.
+	rosterTerms map[protocol.Hash]rosterTerm
+	latest      protocol.Header
+	fork        error // The first *ForkError. It is never cleared.
 }
 
-// AddHeader records a verified header, and any conflict with that of the same or an adjacent round.
+// AddHeader records a verified header, and any conflict with a known one.
 func (l *HeaderLog) AddHeader(header protocol.SignedHeader) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
@@ -79,6 +101,29 @@ func (l *HeaderLog) AddHeader(header protocol.SignedHeader) {
 	if l.headers[header.Round%maxLoggedRounds] = header; header.Round > l.latest.Round {
 		l.latest = header.Header
 	}
+	term := l.rosterTerms[header.RosterID]
+	l.fork = cmp.Or(l.fork, CheckHeaderPair(term.announcement, header), CheckHeaderPair(term.latest, header))
+	if header.Round > term.latest.Round {
+		term.latest = header
+	}
+	if !header.NextRosterID.IsZero() && (term.announcement.Round == 0 || header.Round < term.announcement.Round) {
+		term.announcement = header
+	}
+	l.rosterTerms[header.RosterID] = term
+}
+
+func (l *HeaderLog) recordFork(fork error) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.fork = cmp.Or(l.fork, fork)
+}
+
+// ExplainFailure returns the logged fork if err is an invalid response, which the other branch can cause, or else err.
+func (l *HeaderLog) ExplainFailure(err error) error {
+	if errors.Is(err, fetch.ErrInvalidResponse) {
+		return cmp.Or(l.GetFork(), err)
+	}
+	return err
 }
 
 func (l *HeaderLog) GetHeader(round uint64) (header protocol.SignedHeader, isLogged bool) {

@@ -3,7 +3,6 @@ package netview
 import (
 	"fmt"
 
-	"petrel.example/petrel/client/wire"
 	"petrel.example/petrel/protocol"
 )
 
@@ -13,29 +12,25 @@ type epochKey struct {
 	encryptor *protocol.Encryptor
 }
 
-// adoptKeys returns keys with those of the verified header, and keeps their commitments from document.
+// keepCommitments keeps those of candidates that keys names, which come from verified headers.
 // No key comes from anywhere else: an approved key need not have been adopted. It requires v.mutex.
-func (v *View) adoptKeys(
-	keys protocol.KeySchedule, header protocol.Header, document *wire.Amendments,
-) protocol.KeySchedule {
-	keys, v.keyRound = keys.FollowHeader(header), max(v.keyRound, header.Round)
+func (v *View) keepCommitments(keys protocol.KeySchedule, candidates []protocol.JointKey) {
 	kept := map[protocol.Hash]*epochKey{}
 	for _, epoch := range keys[max(len(keys)-maxKeptKeyCount, 0):] {
 		if key := v.keys[epoch.ID]; key != nil {
 			kept[epoch.ID] = key
-		} else if joint, err := protocol.FindJointKey(v.network.ID, epoch.ID, document.Keys); err == nil {
+		} else if joint, err := protocol.FindJointKey(v.network.ID, epoch.ID, candidates); err == nil {
 			kept[epoch.ID] = &epochKey{joint: joint}
 		}
 	}
 	v.keys = kept
-	return keys
 }
 
 // GetConfiguredState returns the configuration, and the round up to which a verified header shows it to be complete.
 func (v *View) GetConfiguredState() (configuration *protocol.Configuration, configuredRound uint64) {
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
-	return v.Configuration(), v.keyRound
+	return v.Configuration(), v.configuredRound.Load()
 }
 
 // maxKeptKeyCount covers the next key, the current one, and the one before.
@@ -45,7 +40,7 @@ const maxKeptKeyCount = 3
 func (v *View) IsKeyDetermined(label uint64) bool {
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
-	return label <= v.keyRound+protocol.KeyDelay || !v.Configuration().LatestSettings().HasKeyEpochs
+	return label <= v.configuredRound.Load()+protocol.KeyDelay || !v.Configuration().LatestSettings().HasKeyEpochs
 }
 
 // GetEncryptor returns the encryptor of the key of label, or of the latest key if label is not determined.
@@ -62,7 +57,7 @@ func (v *View) GetEncryptor(label uint64) (_ *protocol.Encryptor, err error) {
 	case key == nil:
 		return nil, fmt.Errorf("%w: no operator has served key %s of label %d", protocol.ErrUnknownKey, keyID, label)
 	case key.encryptor == nil:
-		key.encryptor, err = protocol.NewEpochEncryptor(v.network, key.joint)
+		key.encryptor, err = protocol.NewEpochEncryptor(v.FindRoster(label), key.joint)
 	}
 	return key.encryptor, err
 }

@@ -1,9 +1,10 @@
-// Package netview holds what a client has verified about one network: its amendments, keys and
-// headers, the operators' addresses and their clock. It sends no request.
+// Package netview holds what a client has verified about one network: its amendments, keys,
+// rosters and headers, the operators' addresses and their clock. It sends no request.
 package netview
 
 import (
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -14,37 +15,38 @@ import (
 
 // View is safe for concurrent use.
 type View struct {
-	Verifier protocol.Verifier
-	Headers  HeaderLog
+	Headers HeaderLog
+	// OnRosterChange, if it is set before any concurrent use, stores the roster changes that network knows.
+	OnRosterChange func(network *protocol.Network) error
 	// ClockOffset is the operators' time minus the local time, as a time.Duration.
 	ClockOffset atomic.Int64
 	// ConfirmedFile replaces the addresses of a network file from a mirror, which can give false ones.
 	// It is the file that a quorum of the predecessor's operators has served since.
 	ConfirmedFile atomic.Pointer[protocol.Network]
 
-	network       *protocol.Network
+	network       *protocol.Network // The file alone.
+	rosters       atomic.Pointer[knownRosters]
+	rosterMutex   sync.Mutex // It serializes AdoptRosters.
 	configuration atomic.Pointer[protocol.Configuration]
-	// mutex guards keys and keyRound, and the replacement of configuration.
+	// mutex guards keys, and the replacement of configuration and configuredRound.
 	mutex sync.Mutex
 	keys  map[protocol.Hash]*epochKey // By key ID, without the first key.
-	// keyRound is the round of the highest header whose keys the configuration has.
-	keyRound          uint64
+	// configuredRound is the round of the highest header whose amendments and keys the configuration has.
+	configuredRound   atomic.Uint64
 	getFirstEncryptor func() (*protocol.Encryptor, error)
 	// batchMutexes is indexed by the first byte of a batch's root.
 	batchMutexes [256]sync.Mutex
 }
 
-// New returns the view that network alone gives.
+// New returns the view that network alone gives, with the roster changes that it knows.
 func New(network *protocol.Network) *View {
-	v := &View{Verifier: protocol.NewCachingVerifier(network), network: network}
-	v.getFirstEncryptor = sync.OnceValues(func() (*protocol.Encryptor, error) { return protocol.NewEncryptor(network) })
-	v.Headers.headers = map[uint64]protocol.SignedHeader{}
-	v.configuration.Store(protocol.NewConfiguration(network))
+	v := &View{network: network.GetFile()}
+	v.getFirstEncryptor = sync.OnceValues(func() (*protocol.Encryptor, error) { return protocol.NewEncryptor(v.network) })
+	v.Headers.headers, v.Headers.rosterTerms = map[uint64]protocol.SignedHeader{}, map[protocol.Hash]rosterTerm{}
+	v.configuration.Store(protocol.NewConfiguration(v.network))
+	v.setNetwork(network.ForRound(1))
 	return v
 }
-
-// Network returns the network file.
-func (v *View) Network() *protocol.Network { return v.network }
 
 // GetOpenRound returns the label for a submission that is encrypted now.
 func (v *View) GetOpenRound() uint64 {
@@ -60,15 +62,16 @@ func (v *View) VerifyReceipt(receipt *protocol.Receipt) error {
 	mutex := &v.batchMutexes[receipt.Batch.Root[0]]
 	mutex.Lock()
 	defer mutex.Unlock()
-	return receipt.Verify(v.Verifier)
+	return receipt.Verify(v.GetVerifier())
 }
 
 // VerifyHeader checks the signatures of header and logs it.
 func (v *View) VerifyHeader(header protocol.SignedHeader) error {
-	if err := header.Verify(v.Verifier); err != nil {
+	if err := header.Verify(v.GetVerifier()); err != nil {
 		return fmt.Errorf("header: %w", err)
 	}
 	v.Headers.AddHeader(header)
+	v.adoptFinalHeader(header)
 	return nil
 }
 
@@ -87,30 +90,60 @@ func (v *View) HasSuccessor() bool { return !v.Configuration().LatestSettings().
 func (v *View) Configuration() *protocol.Configuration { return v.configuration.Load() }
 
 // AdoptAmendments verifies document against header, or if that is nil against its own header, whose round it returns.
+// A header that fails CheckNotSuperseded proves no amendment, so the document's own then replaces header.
 func (v *View) AdoptAmendments(document *wire.Amendments, header *protocol.Header) (round uint64, err error) {
-	if header == nil {
-		if document.Header == nil {
-			return 0, nil
-		}
+	if err := v.AdoptRosters(document.Rosters); err != nil {
+		return 0, err
+	}
+	isRequired := header != nil
+	if document.Header != nil && (header == nil || v.CheckNotSuperseded(*header) != nil) {
 		if err := v.VerifyHeader(*document.Header); err != nil {
 			return 0, err
 		}
 		header = &document.Header.Header
 	}
+	if header == nil {
+		return 0, nil
+	} else if err := v.CheckNotSuperseded(*header); err != nil && isRequired {
+		return 0, err
+	}
+	// Without the change, the client would take the header to determine the roster of labels that it does not.
+	if err := v.CheckNextRoster(*header); err != nil {
+		return 0, err
+	}
 	configuration, err := protocol.VerifyConfiguration(v.network, document.Amendments, *header)
 	if err != nil {
 		return 0, err
-	} else if err := configuration.VerifyApprovals(v.Verifier); err != nil { // A mirror publishes them.
+	} else if err := configuration.VerifyApprovals(v.GetVerifier()); err != nil { // A mirror publishes them.
 		return 0, err
 	}
+	v.adoptConfiguration(configuration, *header, document.Keys)
+	return header.Round, nil
+}
+
+// adoptConfiguration takes what is new in configuration, which the verified header commits to, and in keys.
+func (v *View) adoptConfiguration(
+	configuration *protocol.Configuration, header protocol.Header, keys []protocol.JointKey,
+) {
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
-	current := v.Configuration()
-	if len(configuration.Amendments(protocol.MaxRound)) <= len(current.Amendments(protocol.MaxRound)) {
+	if v.CheckNotSuperseded(header) != nil {
+		return
+	}
+	current, configuredRound := v.Configuration(), v.configuredRound.Load()
+	schedule := current.Keys()
+	if v.FindRoster(header.Round).GetFirstLabel() > max(configuredRound, 1) {
+		// What an earlier roster has signed cannot outrank this header.
+		schedule = slices.DeleteFunc(slices.Clone(schedule), func(epoch protocol.KeyEpoch) bool {
+			return epoch.FirstLabel >= header.KeyFirstLabel && epoch.ID != header.KeyID
+		})
+	} else if len(configuration.Amendments(protocol.MaxRound)) <= len(current.Amendments(protocol.MaxRound)) {
 		configuration = current
 	}
-	v.configuration.Store(configuration.WithKeys(v.adoptKeys(current.Keys(), *header, document)))
-	return header.Round, nil
+	schedule = schedule.FollowHeader(header)
+	v.keepCommitments(schedule, keys)
+	v.configuration.Store(configuration.WithKeys(schedule).WithNetwork(v.Network()))
+	v.configuredRound.Store(max(configuredRound, header.Round))
 }
 
 // IsAfterLastRound allows for the round after the final one, which is published empty so that expiry proofs exist.

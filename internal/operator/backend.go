@@ -85,6 +85,8 @@ func (b backend) GetJointKeys() map[protocol.Hash]protocol.JointKey {
 	return b.getNode().loop.GetStatus().JointKeys
 }
 
+func (b backend) GetRosters() *protocol.Network { return b.operator.network }
+
 func (b backend) GetAmendments() []protocol.AdoptedAmendment {
 	return b.getNode().loop.GetStatus().Configuration.Amendments(protocol.MaxRound)
 }

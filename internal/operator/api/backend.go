@@ -79,6 +79,8 @@ type Backend interface {
 
 	// GetAmendments returns the adopted amendments in order, at least up to the latest round.
 	GetAmendments() []protocol.AdoptedAmendment
+	// GetRosters returns the network with the roster changes that the rounds up to at least the latest have adopted.
+	GetRosters() *protocol.Network
 	// GetJointKeys returns the known commitments of the latest keys but the first, by key ID.
 	GetJointKeys() map[protocol.Hash]protocol.JointKey
 	// GetEvidence returns the proofs of misbehaviour that the operator holds.

@@ -30,9 +30,11 @@ type Handover struct {
 	RevokedIssuers []protocol.PublicKey
 }
 
-// NewHandover encodes the proof that consists of a verified header and the configuration that matches it.
+// NewHandover encodes the proof that consists of a verified header and the configuration that matches it,
+// whose Network must know the roster changes.
 func NewHandover(configuration *protocol.Configuration, header protocol.SignedHeader) (Handover, error) {
-	amendments := wire.Amendments{Amendments: configuration.Amendments(header.Round), Header: &header}
+	amendments := wire.Amendments{Amendments: configuration.Amendments(header.Round), Header: &header,
+		Rosters: configuration.Network().ListRosterChanges()}
 	text, err := json.Marshal(wire.Predecessor{Network: configuration.Network().Encode(), Amendments: amendments})
 	return Handover{configuration.Network(), header.Round, configuration.LatestSettings().IsAfterFinalRound(header.Round), text, configuration.ListRevokedIssuers()}, err
 }
@@ -48,6 +50,8 @@ func parseHandover(text []byte, successor *protocol.Network) (Handover, error) {
 		return Handover{}, err
 	} else if network.ID != successor.Predecessor {
 		return Handover{}, fmt.Errorf("network has the ID %s, expected %s", network.ID, successor.Predecessor)
+	} else if network, err = network.ExtendRosters(document.Rosters); err != nil {
+		return Handover{}, err
 	} else if err := document.Header.Verify(network); err != nil {
 		return Handover{}, fmt.Errorf("header: %w", err)
 	}

@@ -50,7 +50,7 @@ func (s *Server) encodeRound(number uint64) ([]byte, error) {
 	round := *stored
 	round.Cutoff = s.config.Network.Cutoff(number)
 	round.Shufflers, round.Timeline, round.Skipped = replaceNil(round.Shufflers), replaceNil(round.Timeline), []int{}
-	for _, operator := range s.config.Network.Operators {
+	for _, operator := range s.backend.GetRosters().ForRound(number).Operators {
 		if len(round.Shufflers) > 0 && !slices.Contains(round.Shufflers, operator.Index) {
 			round.Skipped = append(round.Skipped, operator.Index)
 		}

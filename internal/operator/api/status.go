@@ -62,7 +62,7 @@ func (s *Server) encodeAmendments() ([]byte, error) {
 		if err != nil {
 			return nil, err
 		}
-		document.Header = &round.SignedHeader
+		document.Header, document.Rosters = &round.SignedHeader, s.backend.GetRosters().ListRosterChanges()
 		for _, keyID := range []protocol.Hash{round.KeyID, round.NextKeyID} {
 			if key, isKnown := s.backend.GetJointKeys()[keyID]; isKnown {
 				document.Keys = append(document.Keys, key)

@@ -2,12 +2,14 @@ package audit
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
 
 	"petrel.example/petrel/client"
+	"petrel.example/petrel/internal/netview"
 	"petrel.example/petrel/protocol"
 	"petrel.example/petrel/verify"
 )
@@ -103,14 +105,27 @@ func verifyFork(ctx context.Context, source *client.Client, pair headerPair) (pr
 		return newFailure(errors.New("the headers are of two networks"))
 	}
 	for i, header := range pair {
-		if err := header.Verify(owner.Network()); err != nil {
+		if err := verifyOwnRoster(ctx, owner, header); errors.Is(err, client.ErrUnreachable) {
+			return protocol.Evidence{}, err
+		} else if err != nil {
 			return newFailure(fmt.Errorf("header %d: %w", i+1, err))
 		}
 	}
-	isConflict := (first.Round == second.Round && client.CheckHeadersEqual(first, second) != nil) ||
-		(first.Round+1 == second.Round && client.CheckHeaderLink(first, second) != nil)
-	if !isConflict {
+	if netview.CheckHeaderPair(first, second) == nil {
 		return newFailure(fmt.Errorf("the headers of rounds %d and %d can be in one chain", first.Round, second.Round))
 	}
 	return protocol.Evidence{Kind: evidenceFork, Round: second.Round}, nil
+}
+
+// verifyOwnRoster checks header under the roster that it names, which need not be that of its round: a retired
+// roster that goes on signing has forked the network. It asks the operators for a roster that source does not know.
+func verifyOwnRoster(ctx context.Context, source *client.Client, header protocol.SignedHeader) error {
+	roster := netview.FindRosterByID(source.Network(), header.RosterID)
+	if roster == nil {
+		err := source.RefreshConfiguration(ctx)
+		if roster = netview.FindRosterByID(source.Network(), header.RosterID); roster == nil {
+			return fmt.Errorf("roster %s: %w", header.RosterID, cmp.Or(err, protocol.ErrWrongRoster))
+		}
+	}
+	return header.Verify(struct{ protocol.Verifier }{roster}) // The wrapper selects no other roster.
 }

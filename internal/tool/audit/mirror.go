@@ -120,7 +120,7 @@ func (r *mirrorRun) followNetworks(ctx context.Context) error {
 	if isPredecessor {
 		options.Successors = append(slices.Clip(options.Successors), r.Network)
 	}
-	source := client.New(part.network, options)
+	source := client.New(part.rosters.Load(), options)
 	defer source.Close()
 	if isPredecessor {
 		if err := source.RetryDuringOutage(ctx, func() error { return source.RefreshConfiguration(ctx) }); err != nil {
@@ -193,7 +193,7 @@ func (r *mirrorRun) followNetwork(
 			successor, err = r.openSuccessor(ctx, source)
 			return cmp.Or(err, errStopFollowing)
 		}
-		err = part.checkHeader(ctx, round.SignedHeader)
+		err = part.checkHeader(ctx, source, round.SignedHeader)
 		if err == nil && round.Round > latest && part.checkRound(ctx, round.Round, true) != nil {
 			err = source.RetryDuringOutage(ctx, func() error {
 				return r.copyRound(ctx, part, roundCopy{source: source, header: round.Header})

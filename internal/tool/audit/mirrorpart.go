@@ -7,9 +7,12 @@ import (
 	"fmt"
 	"io/fs"
 	"path"
+	"sync/atomic"
 
+	"petrel.example/petrel/client"
 	"petrel.example/petrel/client/transcript"
 	"petrel.example/petrel/client/wire"
+	"petrel.example/petrel/internal/fetch"
 	"petrel.example/petrel/internal/netview"
 	"petrel.example/petrel/protocol"
 )
@@ -19,6 +22,8 @@ type mirrorPart struct {
 	storage mirrorStorage
 	key     string
 	network *protocol.Network
+	// rosters is network with the roster changes that the mirror or the operators have proved.
+	rosters atomic.Pointer[protocol.Network]
 	// initialLatestRound is the latest round at the time of locking, or 0.
 	initialLatestRound uint64
 }
@@ -72,12 +77,40 @@ func openMirrorPart(
 	} else if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	}
+	p.rosters.Store(network)
+	if err := p.readRosters(ctx); err != nil {
+		return nil, err
+	}
 	latest, err := p.readHeader(ctx, path.Join(key, wire.MirrorLatestHeaderFile))
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	}
 	p.initialLatestRound = latest.Round
 	return p, storage.writeFile(ctx, path.Join(key, wire.MirrorNetworkFile), network.Encode())
+}
+
+// readRosters adopts the roster changes in the mirror's amendments. A file that is missing or does not parse is
+// written again, and matters only if the latest header then fails.
+func (p *mirrorPart) readRosters(ctx context.Context) error {
+	text, err := p.storage.readFile(ctx, path.Join(p.key, wire.MirrorAmendmentsFile), fetch.MaxAmendmentsSize)
+	var document wire.Amendments
+	if err != nil || json.Unmarshal(text, &document) != nil {
+		return ctx.Err()
+	}
+	return p.adoptRosters(document.Rosters)
+}
+
+// adoptRosters returns a *client.ForkError if changes conflict with those that p knows.
+func (p *mirrorPart) adoptRosters(changes []protocol.RosterChange) error {
+	for {
+		known := p.rosters.Load()
+		extended, err := known.ExtendRosters(changes)
+		if err != nil {
+			return netview.ConvertRosterFork(err)
+		} else if p.rosters.CompareAndSwap(known, extended) {
+			return nil
+		}
+	}
 }
 
 func (p *mirrorPart) formatLocation() string { return p.storage.formatLocation(p.key) }
@@ -92,7 +125,7 @@ func (p *mirrorPart) readHeader(ctx context.Context, key string) (protocol.Signe
 	if err != nil {
 		return protocol.SignedHeader{}, err
 	}
-	return transcript.DecodeHeaderFile(p.network, p.storage.formatLocation(key), text)
+	return transcript.DecodeHeaderFile(p.rosters.Load(), p.storage.formatLocation(key), text)
 }
 
 func (p *mirrorPart) hasSuccessorRounds(ctx context.Context) bool {
@@ -100,8 +133,12 @@ func (p *mirrorPart) hasSuccessorRounds(ctx context.Context) bool {
 	return err == nil
 }
 
-// checkHeader returns a *client.ForkError if header conflicts with an intact header of its round or an adjacent one.
-func (p *mirrorPart) checkHeader(ctx context.Context, header protocol.SignedHeader) error {
+// checkHeader returns a *client.ForkError if header conflicts with an intact header of its round or an adjacent one,
+// or if the roster changes of source, which has verified header, conflict with the mirror's.
+func (p *mirrorPart) checkHeader(ctx context.Context, source *client.Client, header protocol.SignedHeader) error {
+	if err := p.adoptRosters(source.Network().ListRosterChanges()); err != nil {
+		return err
+	}
 	for _, round := range []uint64{header.Round, header.Round - 1, header.Round + 1} {
 		if mirrored, err := p.readHeader(ctx, formatRoundKey(p.key, round, protocol.HeaderFile)); err != nil {
 			continue
@@ -117,7 +154,7 @@ func (p *mirrorPart) readManifest(ctx context.Context, round uint64) (protocol.M
 	if err != nil {
 		return protocol.Manifest{}, err
 	}
-	manifest, err := protocol.ParseManifest(p.network, text)
+	manifest, err := protocol.ParseManifest(p.rosters.Load(), text)
 	if err == nil && manifest.Round != round {
 		err = newWrongRoundError(manifest.Round, round)
 	}
@@ -149,7 +186,8 @@ func (p *mirrorPart) writeLatestRound(
 	ctx context.Context, configuration *protocol.Configuration, header protocol.SignedHeader,
 ) error {
 	amendments := append([]protocol.AdoptedAmendment{}, configuration.Amendments(header.Round)...)
-	text, err := json.Marshal(wire.Amendments{Amendments: amendments, Header: &header})
+	rosters := p.rosters.Load().ListRosterChanges()
+	text, err := json.Marshal(wire.Amendments{Amendments: amendments, Header: &header, Rosters: rosters})
 	if err != nil {
 		return err
 	} else if err := p.storage.writeFile(ctx, path.Join(p.key, wire.MirrorAmendmentsFile), text); err != nil {

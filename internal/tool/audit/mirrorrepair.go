@@ -98,7 +98,7 @@ func (r *mirrorRun) fillGap(ctx context.Context, source *client.Client, part *mi
 	for ; gap.last >= gap.first; gap.last-- {
 		round, _, err := source.CompareRound(ctx, gap.last)
 		if err == nil {
-			err = part.checkHeader(ctx, round.SignedHeader)
+			err = part.checkHeader(ctx, source, round.SignedHeader)
 		}
 		if err == nil {
 			err = r.copyRound(ctx, part, roundCopy{source: source, header: round.Header, isRepair: true})

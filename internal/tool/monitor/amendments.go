@@ -47,7 +47,8 @@ func (m *Monitor) recordAmendments(
 	n *followedNetwork, configuration *protocol.Configuration, header protocol.SignedHeader,
 ) error {
 	if n.Amendments.Header == nil || header.Round > n.Amendments.Header.Round {
-		document := wire.Amendments{Amendments: configuration.Amendments(header.Round), Header: &header}
+		document := wire.Amendments{Amendments: configuration.Amendments(header.Round), Header: &header,
+			Rosters: n.client.Network().ListRosterChanges()}
 		if err := n.client.AdoptAmendments(&document); err != nil {
 			return err
 		}
@@ -57,7 +58,7 @@ func (m *Monitor) recordAmendments(
 		adopted := amendments[n.ReportedAmendmentCount]
 		event := Event{Kind: EventAmendment, NetworkID: n.ID, Round: adopted.Round, Amendment: &adopted.Amendment,
 			AddedIssuers: adopted.Amendment.AddIssuers,
-			Message:      fmt.Sprintf("an amendment applies from round %d", adopted.Round+protocol.AmendmentDelay)}
+			Message:      describeAdoption(adopted)}
 		if err := m.reportEvent(event); err != nil {
 			return err
 		} else if err := m.reportRestoredIssuers(n, adopted.Amendment.RevokeIssuers); err != nil {
@@ -65,6 +66,16 @@ func (m *Monitor) recordAmendments(
 		}
 	}
 	return nil
+}
+
+func describeAdoption(adopted protocol.AdoptedAmendment) string {
+	switch amendment := adopted.Amendment; {
+	case amendment.IsRosterKey():
+		return fmt.Sprintf("a new roster applies from round %d", amendment.ExpiryRound+protocol.KeyDelay)
+	case amendment.IsRosterAmendment():
+		return "a new roster is approved, and applies once its operators have generated a key"
+	}
+	return fmt.Sprintf("an amendment applies from round %d", adopted.Round+protocol.AmendmentDelay)
 }
 
 // reportRestoredIssuers reports those of revokedIssuers that the successor of n admits, if the monitor follows

@@ -64,7 +64,7 @@ func (m *Monitor) Collect(metrics chan<- prometheus.Metric) {
 	s, times, valueOf := m.getStatus(time.Now()), m.state.EventTimes, map[bool]float64{true: 1}
 	addGauge("latest_round", float64(s.current.latestRound), "The latest round that any operator serves.")
 	addGauge("reachable_operators", float64(s.current.reachableCount), "Operators that answered the last poll.")
-	addGauge("quorum", float64(s.current.client.Network().Quorum()), "Operators that a round needs.")
+	addGauge("quorum", float64(s.current.client.GetRoster().Quorum()), "Operators that a round needs.")
 	addGauge("overdue", valueOf[s.isOverdue], "1 while a round is overdue.")
 	addGauge("unpublished_round_age_seconds", s.unpublishedAge.Seconds(),
 		"Time since the cutoff of the first unpublished round, or 0.")

@@ -77,7 +77,7 @@ type followedNetwork struct {
 	// Each round before NextRound is verified, skipped by Options.FirstRound, or in FailedRounds.
 	NextRound    uint64                  `json:"next_round"`
 	FailedRounds map[uint64]roundFailure `json:"failed_rounds"`
-	// Amendments lets the client find operators that have moved.
+	// Amendments lets the client find operators that have moved, and verify the saved headers of later rosters.
 	Amendments             wire.Amendments `json:"configuration"`
 	ReportedAmendmentCount int             `json:"reported_amendment_count"`
 

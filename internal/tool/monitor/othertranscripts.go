@@ -48,7 +48,7 @@ func (m *Monitor) verifyOtherTranscripts(ctx context.Context, n *followedNetwork
 		return false, nil
 	}
 	attemptContext, cancel := context.WithTimeout(ctx,
-		getAttemptTimeout(a.Report.Header)*time.Duration(n.client.Network().OperatorCount()))
+		getAttemptTimeout(a.Report.Header)*time.Duration(n.client.GetRoster().OperatorCount()))
 	defer cancel()
 	a.rejections, err = n.client.Transcripts().VerifyOtherTranscripts(attemptContext, a.Report)
 	if m.stopAtFork(err); errors.Is(err, context.DeadlineExceeded) {

@@ -51,10 +51,12 @@ func (m *Monitor) pollNetworks(ctx context.Context) (hasMore bool, err error) {
 }
 
 func (m *Monitor) pollNetwork(ctx context.Context, n *followedNetwork) (hasMore bool, err error) {
-	start, network := time.Now(), n.client.Network()
-	headers, failures := n.collectHeaders(ctx)
-	if network.OperatorCount()-len(failures) < network.Quorum() && n.findNewAmendments(ctx) {
-		headers, failures = n.collectHeaders(ctx)
+	start, network := time.Now(), n.client.GetRoster()
+	headers, failures := n.collectHeaders(ctx, network)
+	hasNewAmendments := network.OperatorCount()-len(failures) < network.Quorum() && n.findNewAmendments(ctx)
+	if roster := n.client.GetRoster(); hasNewAmendments || roster.GetRosterID() != network.GetRosterID() {
+		network = roster
+		headers, failures = n.collectHeaders(ctx, network)
 	}
 	reachableCount := network.OperatorCount() - len(failures)
 	if reachableCount < network.Quorum() && !n.hasAllHeaders() {
@@ -71,6 +73,7 @@ func (m *Monitor) pollNetwork(ctx context.Context, n *followedNetwork) (hasMore 
 	}
 	m.runLocked(func() {
 		n.reachableCount, n.hasBeenPolled = reachableCount, true
+		n.Amendments.Rosters = n.client.Network().ListRosterChanges()
 		for _, header := range headers {
 			n.latestRound = max(n.latestRound, header.Round)
 		}
@@ -90,6 +93,9 @@ func (m *Monitor) pollNetwork(ctx context.Context, n *followedNetwork) (hasMore 
 	if err = errors.Join(queueErr, err, m.compareHeaders(n, headers)); isFork(err) {
 		return false, err
 	}
+	if fork := n.client.GetFork(); fork != nil { // Such as two roster changes that conflict.
+		return false, fork
+	}
 	n.keepUnsavedHeaders(headers)
 	err = errors.Join(err, m.updateAmendments(ctx, n))
 	// A successor's operators need not run before its genesis, or a predecessor's after its end.
@@ -102,17 +108,19 @@ func (m *Monitor) pollNetwork(ctx context.Context, n *followedNetwork) (hasMore 
 	return hasMore, err
 }
 
-// collectHeaders asks each operator for its latest header and for some saved rounds. It waits
+// collectHeaders asks each operator of roster for its latest header and for some saved rounds. It waits
 // for all operators, because the signers of a false header are a quorum and can be the fastest.
-func (n *followedNetwork) collectHeaders(ctx context.Context) ([]protocol.SignedHeader, []client.Failure) {
+func (n *followedNetwork) collectHeaders(
+	ctx context.Context, roster *protocol.Network,
+) ([]protocol.SignedHeader, []client.Failure) {
 	ctx, cancel := context.WithTimeout(ctx, operatorTimeout)
 	defer cancel()
-	operatorCount, savedRounds := n.client.Network().OperatorCount(), n.selectRoundsToCompare()
+	operatorCount, savedRounds := roster.OperatorCount(), n.selectRoundsToCompare()
 	headers, failures := make([][]protocol.SignedHeader, operatorCount), make([]client.Failure, operatorCount)
 	var requests sync.WaitGroup
 	for i := range operatorCount {
 		requests.Go(func() {
-			endpoint := n.client.GetOperator(i + 1)
+			endpoint := n.client.GetRoundOperator(roster.GetFirstLabel(), i+1)
 			if latest, err := endpoint.GetLatestRound(ctx); err == nil {
 				headers[i] = append(headers[i], latest.SignedHeader)
 			} else if client.GetProblemCode(err) != wire.CodeNotFound {
@@ -152,9 +160,9 @@ func (n *followedNetwork) selectRoundsToCompare() (rounds []uint64) {
 func (n *followedNetwork) findNewAmendments(ctx context.Context) bool {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
-	known := n.client.Configuration()
+	known := n.client.Configuration().Hash(protocol.MaxRound)
 	n.client.RefreshConfiguration(ctx) // The poll reports an outage.
-	return n.client.Configuration() != known
+	return n.client.Configuration().Hash(protocol.MaxRound) != known
 }
 
 // findHandover returns the last header of n if it has ended and the mirror has that header.

@@ -95,7 +95,7 @@ func (m *Monitor) planAttempts(n *followedNetwork, queue roundQueue) (attempts [
 	addAttempt := func(round uint64) {
 		attempts = append(attempts, &attempt{round: round, queue: queue, failure: n.FailedRounds[round],
 			isDeferred: queue == newQueue && n.hasAllHeaders() && n.hasBeenPolled &&
-				n.reachableCount < n.client.Network().Quorum()})
+				n.reachableCount < n.client.GetRoster().Quorum()})
 	}
 	if queue == newQueue && n.shouldPauseCatchUp(m.options) {
 		return nil, false, nil

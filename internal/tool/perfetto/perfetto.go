@@ -30,15 +30,16 @@ type Record struct {
 	Err      error
 }
 
-// FetchRecords asks every operator about round, and returns the answers in roster order.
+// FetchRecords asks every operator of the roster of round about it, and returns the answers in roster order.
 func FetchRecords(ctx context.Context, source *client.Client, round uint64) []Record {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
-	records := make([]Record, source.Network().OperatorCount())
+	operators := source.Network().ForRound(round).Operators
+	records := make([]Record, len(operators))
 	var requests sync.WaitGroup
-	for i, operator := range source.Network().Operators {
+	for i, operator := range operators {
 		requests.Go(func() {
-			record, endpoint := &records[i], source.GetOperator(operator.Index)
+			record, endpoint := &records[i], source.GetRoundOperator(round, operator.Index)
 			record.Operator = operator
 			if record.Round, record.Err = endpoint.GetRound(ctx, round); record.Err == nil {
 				record.Trace, record.Err = endpoint.GetTrace(ctx, round)

@@ -20,8 +20,7 @@ import (
 // backend is one operator's view of the cluster.
 type backend struct {
 	*Cluster
-	server   *Server
-	operator int
+	server *Server
 }
 
 type memoryFile struct {
@@ -44,6 +43,8 @@ func (b *backend) Submit(_ context.Context, encoded [][]byte) []wire.SubmitResul
 		switch label, refusal := submissions[i].Label(), b.server.faults.Load().Refusal; {
 		case refusal != nil:
 			results[i].Problem = refusal
+		case b.refuseLabel(label) != nil:
+			results[i].Problem = b.refuseLabel(label)
 		case errors.Is(err, protocol.ErrUnauthorized):
 			results[i].Problem = wire.NewProblem(wire.CodeUnauthorized, "%v", err)
 		case err != nil:
@@ -74,10 +75,16 @@ func (b *backend) IsPending(id protocol.SubmissionID) bool {
 
 func (b *backend) GetStatus() wire.Status {
 	faults := b.server.faults.Load()
-	status := wire.Status{Operator: b.operator, Version: "test", State: cmp.Or(faults.State, wire.StateReady), LatestRound: b.GetLatestRound()}
-	status.FailureMargin, status.Key = len(b.Operators)-b.Quorum(), b.describeKey()
-	for _, operator := range b.Operators {
-		if operator.Index != b.operator {
+	roster, lastRound := b.findTerm()
+	if roster == nil {
+		return wire.Status{Version: "test", State: wire.StateRecovering}
+	}
+	status := wire.Status{Version: "test", State: cmp.Or(faults.State, wire.StateReady), LatestRound: lastRound}
+	status.Operator, _ = roster.FindOperator(b.server.identityKey)
+	_, status.RosterID = roster.SelectRoster(roster.GetFirstLabel())
+	status.FailureMargin, status.Key = roster.OperatorCount()-roster.Quorum(), b.describeKey()
+	for _, operator := range roster.Operators {
+		if operator.Index != status.Operator {
 			status.Peers = append(status.Peers, wire.PeerStatus{Operator: operator.Index, IsHeard: true, IsReady: true})
 		}
 	}
@@ -89,8 +96,12 @@ func (b *backend) GetStatus() wire.Status {
 
 func (b *backend) listRounds() (rounds []publishedRound, roundAdded <-chan struct{}) {
 	b.mutex.Lock()
+	roundAdded = b.roundAdded
+	b.mutex.Unlock()
+	_, lastRound := b.findTerm()
+	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	return b.rounds, b.roundAdded
+	return b.rounds[:lastRound], roundAdded
 }
 
 func (b *backend) GetLatestRound() uint64 {

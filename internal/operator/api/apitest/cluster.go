@@ -31,7 +31,7 @@ const RoundDuration = time.Hour
 // Cluster is a network whose operators share one history.
 type Cluster struct {
 	*testnet.Network
-	// Servers[i] is operator i+1.
+	// Servers[i] is operator i+1 of the network file. The operators that join follow.
 	Servers []*Server
 
 	successorPath string
@@ -39,7 +39,7 @@ type Cluster struct {
 	mutex         sync.Mutex
 	batches       []testnet.Batch // Those that no round has published yet.
 	rounds        []publishedRound
-	rotations     []*testnet.Network // The results of AdoptKey.
+	rotations     []*testnet.Network // The results of AdoptKey and ChangeRoster.
 	keyLossRound  uint64             // Set by LoseKey.
 	roundAdded    chan struct{}      // Closed and replaced at each publication.
 	evidence      []roundrecord.Evidence
@@ -49,6 +49,7 @@ type Cluster struct {
 type publishedRound struct {
 	transcript *testnet.Transcript
 	files      fstest.MapFS
+	rosters    *protocol.Network // It knows the changes up to this round.
 }
 
 // Interceptor answers an operator's requests. honest is the operator's API.
@@ -75,8 +76,9 @@ type Server struct {
 	// RequestCount counts all requests, intercepted or not.
 	RequestCount atomic.Int64
 
-	honest http.Handler
-	faults atomic.Pointer[Faults]
+	identityKey protocol.PublicKey
+	honest      http.Handler
+	faults      atomic.Pointer[Faults]
 }
 
 // SetFaults replaces the operator's faults.
@@ -95,35 +97,46 @@ func Start(t Scope, operatorCount int, options ...func(*protocol.NetworkProposal
 	c.Network = testnet.New(operatorCount, func(proposal *protocol.NetworkProposal) {
 		proposal.RoundDuration = RoundDuration
 		for i := range proposal.Operators {
-			httpServers = append(httpServers, httptest.NewUnstartedServer(nil))
-			proposal.Operators[i].APIURL = "http://" + httpServers[i].Listener.Addr().String()
+			httpServers = append(httpServers, nil)
+			httpServers[i], proposal.Operators[i].APIURL = newListener()
 		}
 		for _, applyOption := range options {
 			applyOption(proposal)
 		}
 	})
 	for i, httpServer := range httpServers {
-		server := &Server{URL: c.Operators[i].APIURL}
-		server.Config = api.Config{Network: c.Network.Network, Backend: &backend{c, server, i + 1},
-			SuccessorPath: c.successorPath, PredecessorDirectory: t.TempDir(), Logger: slog.New(slog.DiscardHandler)}
-		server.SetFaults(Faults{})
-		server.honest = api.New(server.Config)
-		httpServer.Config.Handler = http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-			server.RequestCount.Add(1)
-			if intercept := server.faults.Load().Intercept; intercept != nil {
-				intercept(writer, request, server.honest)
-			} else {
-				server.honest.ServeHTTP(writer, request)
-			}
-		})
-		httpServer.Start()
-		t.Cleanup(func() {
-			httpServer.CloseClientConnections()
-			httpServer.Close()
-		})
-		c.Servers = append(c.Servers, server)
+		c.startServer(t, httpServer, c.Operators[i])
 	}
 	return c
+}
+
+// newListener returns a server that has its port and is not started yet.
+func newListener() (_ *httptest.Server, url string) {
+	httpServer := httptest.NewUnstartedServer(nil)
+	return httpServer, "http://" + httpServer.Listener.Addr().String()
+}
+
+// startServer serves the API of operator on httpServer, and appends it to c.Servers.
+func (c *Cluster) startServer(t Scope, httpServer *httptest.Server, operator protocol.Operator) {
+	server := &Server{URL: operator.APIURL, identityKey: operator.IdentityKey}
+	server.Config = api.Config{Network: c.Network.Network, Backend: &backend{c, server},
+		SuccessorPath: c.successorPath, PredecessorDirectory: t.TempDir(), Logger: slog.New(slog.DiscardHandler)}
+	server.SetFaults(Faults{})
+	server.honest = api.New(server.Config)
+	httpServer.Config.Handler = http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		server.RequestCount.Add(1)
+		if intercept := server.faults.Load().Intercept; intercept != nil {
+			intercept(writer, request, server.honest)
+		} else {
+			server.honest.ServeHTTP(writer, request)
+		}
+	})
+	httpServer.Start()
+	t.Cleanup(func() {
+		httpServer.CloseClientConnections()
+		httpServer.Close()
+	})
+	c.Servers = append(c.Servers, server)
 }
 
 // WithOpenRound is an option of Start that moves genesis back so that round is open.
@@ -145,24 +158,36 @@ func (c *Cluster) SetFaults(faults Faults, operators ...int) {
 
 // AddSubmissions stores submissions with one label as a batch, without checking them.
 func (c *Cluster) AddSubmissions(submissions []*protocol.Submission) []protocol.Receipt {
-	batch := c.NewBatch(1, submissions)
+	signers := c.FindKey(submissions[0].Label())
+	batch := signers.NewBatch(1, submissions)
 	c.mutex.Lock()
 	c.batches = append(c.batches, batch)
 	c.mutex.Unlock()
-	return c.NewReceipts(batch)
+	return signers.NewReceipts(batch)
 }
 
 // PublishRound mixes and publishes the next round, with the stored submissions that its label allows.
 func (c *Cluster) PublishRound(amendments ...protocol.Amendment) *testnet.Transcript {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	return c.publishRound(amendments, nil)
+}
+
+// publishRound passes the header to proveChange, if that is set. It requires c.mutex.
+func (c *Cluster) publishRound(
+	amendments []protocol.Amendment, proveChange func(protocol.SignedHeader) *testnet.Network,
+) *testnet.Transcript {
 	number := uint64(len(c.rounds) + 1)
-	plan := testnet.RoundPlan{Shufflers: testnet.ListOperators(c.Quorum()), IsKeyLost: number == c.keyLossRound}
+	signers := c.findKey(number)
+	plan := testnet.RoundPlan{Shufflers: testnet.ListOperators(signers.Quorum()), IsKeyLost: number == c.keyLossRound}
 	if number > 1 {
 		plan.Previous = c.rounds[number-2].transcript
 	}
 	for _, amendment := range amendments {
-		plan.Amendments = append(plan.Amendments, c.ApproveAmendment(amendment))
+		if !amendment.IsRosterKey() {
+			amendment = signers.ApproveAmendment(amendment)
+		}
+		plan.Amendments = append(plan.Amendments, amendment)
 	}
 	var later []testnet.Batch
 	for _, batch := range c.batches {
@@ -172,8 +197,13 @@ func (c *Cluster) PublishRound(amendments ...protocol.Amendment) *testnet.Transc
 			plan.Batches = append(plan.Batches, batch)
 		}
 	}
-	transcript := c.findKey(number).NewTranscript(plan)
-	c.batches, c.rounds = later, append(c.rounds, publishedRound{transcript, transcript.Publish()})
+	transcript := signers.NewTranscript(plan)
+	c.batches, c.rounds = later, append(c.rounds, publishedRound{transcript: transcript, files: transcript.Publish()})
+	if proveChange != nil {
+		proveChange(transcript.Header)
+	}
+	c.proveLatestRoster(transcript.Header)
+	c.rounds[number-1].rosters = c.getRosters()
 	close(c.roundAdded)
 	c.roundAdded = make(chan struct{})
 	return transcript
@@ -182,11 +212,11 @@ func (c *Cluster) PublishRound(amendments ...protocol.Amendment) *testnet.Transc
 // StartSuccessor publishes a closing amendment and all remaining rounds, of which
 // there are protocol.AmendmentDelay+2, and returns the successor that it names.
 func (c *Cluster) StartSuccessor(t testing.TB, options ...func(*protocol.NetworkProposal)) *Cluster {
-	successor := Start(t, len(c.Servers), append(options, func(proposal *protocol.NetworkProposal) { proposal.Predecessor = c.ID })...)
+	successor := Start(t, c.OperatorCount(), append(options, func(proposal *protocol.NetworkProposal) { proposal.Predecessor = c.ID })...)
 	if err := os.WriteFile(c.successorPath, successor.Encode(), 0o644); err != nil {
 		t.Fatal(err)
 	}
-	finalRound := c.Servers[0].Config.Backend.GetLatestRound() + 1 + protocol.AmendmentDelay
+	finalRound := uint64(len(c.rounds)) + 1 + protocol.AmendmentDelay
 	c.PublishRound(protocol.Amendment{FinalRound: finalRound, Successor: successor.ID})
 	for range protocol.AmendmentDelay + 1 {
 		c.PublishRound()
@@ -198,7 +228,7 @@ func (c *Cluster) StartSuccessor(t testing.TB, options ...func(*protocol.Network
 // SendHandover gives the proof of the cluster's handover to the operators of a later network.
 func (c *Cluster) SendHandover(t testing.TB, recipient *Cluster) {
 	last := c.rounds[len(c.rounds)-1].transcript
-	handover, err := api.NewHandover(last.Configuration, last.Header)
+	handover, err := api.NewHandover(last.Configuration.WithNetwork(c.getRosters()), last.Header)
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -13,7 +13,7 @@ func (c *Cluster) Fork(operators ...int) *Cluster {
 	for _, operator := range operators {
 		server := c.Servers[operator-1]
 		config := server.Config
-		config.Backend = &backend{fork, server, operator}
+		config.Backend = &backend{fork, server}
 		handler := api.New(config)
 		server.SetFaults(Faults{Intercept: func(writer http.ResponseWriter, request *http.Request, _ http.Handler) {
 			handler.ServeHTTP(writer, request)

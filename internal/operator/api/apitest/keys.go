@@ -66,6 +66,13 @@ func (c *Cluster) getConfiguration() *protocol.Configuration {
 	return c.rounds[len(c.rounds)-1].transcript.Configuration
 }
 
+// FindKey returns the network with the key and the roster of label.
+func (c *Cluster) FindKey(label uint64) *testnet.Network {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.findKey(label)
+}
+
 // findKey returns the network with the key of label. It requires c.mutex.
 func (c *Cluster) findKey(label uint64) *testnet.Network {
 	for _, rotated := range c.rotations {

@@ -30,6 +30,9 @@ type request struct {
 	IsForged      bool
 	HasKeyEpochs  bool
 	RoundSeconds  int
+	Members       []int
+	Threshold     int
+	Operators     []int
 }
 
 func (r request) editProposal(proposal *protocol.NetworkProposal) {
@@ -83,13 +86,19 @@ func main() {
 			}
 		case "adoptKey":
 			_, response = cluster.AdoptKey()
+		case "changeRoster":
+			next, firstLabel := cluster.ChangeRoster(scope, r.Members, r.Threshold)
+			response = map[string]any{"firstLabel": firstLabel, "operators": next.Operators}
+		case "fork": // Later requests name the fork by the ID in the response.
+			fork, forkID := cluster.Fork(r.Operators...), protocol.Hash{0: byte(len(clusters))}
+			clusters[forkID], response = fork, forkID
 		case "loseKey":
 			cluster.LoseKey()
 		case "removeForgery":
 			cluster.SetFaults(apitest.Faults{})
 		case "addSubmissions":
 			var ids []protocol.SubmissionID
-			for batch := range slices.Chunk(cluster.GenerateSubmissions(r.Label, r.Count), 1000) {
+			for batch := range slices.Chunk(cluster.FindKey(r.Label).GenerateSubmissions(r.Label, r.Count), 1000) {
 				for _, receipt := range cluster.AddSubmissions(batch) {
 					ids = append(ids, receipt.SubmissionID)
 				}
