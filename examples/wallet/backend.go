@@ -1,12 +1,12 @@
 package main
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"crypto"
 	"crypto/sha256"
 	"database/sql"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"net/http"
@@ -23,30 +23,34 @@ type backend struct {
 	petrel    *client.Client
 	db        *database
 	charger   *sqlstore.Charger
-	issuerKey crypto.Signer // A production back end keeps it in an HSM or KMS.
-	tokens    tokenAuthority
-	deposits  map[string]int // Coins by login token. A real wallet has its own accounts.
+	issuerKey crypto.Signer  // A production back end keeps it in an HSM or KMS.
+	deposits  map[string]int // Coins by account. A real wallet has its own accounts.
 }
 
-// issuedToken records that an account has paid for a token.
-type issuedToken struct {
-	Backup []byte
-	Latest *payout.Charge // The last submission that was authorized for the token.
+func parseDeposits(text []byte) (map[string]int, error) {
+	var depositsByLogin map[string]int
+	err, deposits := json.Unmarshal(text, &depositsByLogin), map[string]int{}
+	for login, coins := range depositsByLogin {
+		deposits[formatAccountKey(login)] = coins
+	}
+	return deposits, err
 }
 
 func runBackend(ctx context.Context, petrel *client.Client, db *database) error {
 	issuerKey, keyErr := client.LoadIssuerKey(cmp.Or(*issuerKeyPath, os.Getenv("PETREL_ISSUER_KEY")))
-	tokens, tokenErr := loadTokenAuthority(ctx, db)
-	b := &backend{petrel: petrel, db: db, issuerKey: issuerKey, tokens: tokens}
-	if err := errors.Join(keyErr, tokenErr, readJSONFile("-deposits", *depositsPath, &b.deposits)); err != nil {
+	tokens, tokenErr := openTokenStore(ctx, db)
+	deposits, depositsErr := readSecretFile("-deposits", *depositsPath, parseDeposits)
+	if err := errors.Join(keyErr, tokenErr, depositsErr); err != nil {
 		return err
 	}
-	b.charger = db.NewCharger(b.debitCharges)
-	mux := http.NewServeMux()
-	mux.Handle("POST /token", newJSONHandler(b.deposits, b.issueToken))
-	mux.Handle("POST /authorize", newJSONHandler(b.deposits, b.authorizeSubmission))
-	mux.Handle("POST /outcome", newJSONHandler(b.deposits, b.getOutcome))
-	mux.Handle("POST /backups", newJSONHandler(b.deposits, b.listBackups))
+	b, mux := &backend{petrel: petrel, db: db, issuerKey: issuerKey, deposits: deposits}, http.NewServeMux()
+	if tokens != nil {
+		mux.Handle("POST /tokens", newJSONHandler(deposits, tokens.NewBackend(petrel, issuerKey, b.debitPurchase).HandleRequest))
+	} else {
+		b.charger = db.NewCharger(b.debitCharges)
+		mux.Handle("POST /authorize", newJSONHandler(deposits, b.authorizeSubmission))
+		mux.Handle("POST /outcome", newJSONHandler(deposits, b.getOutcome))
+	}
 	return serveRequests(mux)
 }
 
@@ -55,49 +59,27 @@ func formatAccountKey(login string) string {
 	return fmt.Sprintf("spent/%x", sha256.Sum256([]byte(login)))
 }
 
-func formatTokenPrefix(login string) string {
-	return fmt.Sprintf("token/%x/", sha256.Sum256([]byte(login)))
-}
-
-func formatTokenKey(login string, request tokenRequest) string {
-	return fmt.Sprintf("%s%d/%x", formatTokenPrefix(login), request.Amount, request.Blinded)
-}
-
 // debitAccount changes nothing if it refuses, so that the other debits of tx can be committed.
-func (b *backend) debitAccount(tx *transaction, login string, amount int) error {
+func (b *backend) debitAccount(tx *transaction, account string, amount int) error {
 	spent := 0
-	tx.readValue(formatAccountKey(login), &spent)
-	if spent+amount > b.deposits[login] {
+	tx.readValue(account, &spent)
+	if spent+amount > b.deposits[account] {
 		return errors.New("insufficient funds")
 	}
-	tx.writeValue(formatAccountKey(login), spent+amount)
+	tx.writeValue(account, spent+amount)
 	tx.addToCounter(chargedCoinsKey, amount)
 	return nil
 }
 
-// issueToken releases the token only after the debit is on disk. A repeated request is free.
-func (b *backend) issueToken(ctx context.Context, login string, order tokenOrder) (tokenResponse, error) {
-	response, err := b.tokens.evaluateRequest(order.tokenRequest)
-	if err != nil {
-		return tokenResponse{}, err
-	} else if order.PinnedKey != nil && !bytes.Equal(order.PinnedKey, encodeBinary(b.tokens[order.Amount].PublicKey())) {
-		return tokenResponse{}, fmt.Errorf("the back end and the device have different keys for denomination %d, so nothing was debited", order.Amount)
-	}
-	return response, b.db.updateRecords(ctx, func(tx *transaction) error {
-		key := formatTokenKey(login, order.tokenRequest)
-		if tx.readValue(key, &issuedToken{}) {
-			return nil
-		} else if tx.hasTokenRequest(key) { // The worker would pay only one of the two equal tokens.
-			return errors.New("another account has bought the token of this seed, -id and -to; pass another -id")
-		}
-		tx.writeValue(key, issuedToken{Backup: order.Backup})
-		b.tokens.recordIssuingKeys(tx)
-		return b.debitAccount(tx, login, order.Amount)
-	})
+// debitPurchase is all that a back end with tokens adds to package sqlstore. The rest of this file is for single coins.
+func (b *backend) debitPurchase(_ context.Context, sqlTx *sql.Tx, account string, amount int64) error {
+	tx := &transaction{Tx: sqlTx}
+	refusal := b.debitAccount(tx, account, int(amount))
+	return cmp.Or(tx.err, refusal)
 }
 
 // authorizeSubmission releases the signature only after the charge is on disk.
-func (b *backend) authorizeSubmission(ctx context.Context, login string, request attempt) ([]byte, error) {
+func (b *backend) authorizeSubmission(ctx context.Context, account string, request attempt) ([]byte, error) {
 	petrel, submission, err := request.parseSubmission(ctx, b.petrel)
 	if err != nil {
 		return nil, err
@@ -106,74 +88,34 @@ func (b *backend) authorizeSubmission(ctx context.Context, login string, request
 		return nil, err
 	}
 	return submission[:], b.charger.AddCharge(ctx, payout.Charge{
-		NetworkID: request.NetworkID, SubmissionID: submission.ID(request.NetworkID), Account: formatAccountKey(login),
-		WithdrawalKey: request.WithdrawalKey, Details: chargeDetails{login, request.TokenRequest},
+		NetworkID: request.NetworkID, SubmissionID: submission.ID(request.NetworkID), Account: account,
+		WithdrawalKey: request.WithdrawalKey,
 	})
 }
 
-// chargeDetails is what debitCharges needs beside the charge.
-type chargeDetails struct {
-	login string
-	token tokenRequest
-}
-
 // debitCharges runs in the transaction that the new charges of concurrent requests share.
-func (b *backend) debitCharges(ctx context.Context, sqlTx *sql.Tx, charges []payout.Charge) (map[string]error, error) {
+func (b *backend) debitCharges(_ context.Context, sqlTx *sql.Tx, charges []payout.Charge) (map[string]error, error) {
 	tx, refusals := &transaction{Tx: sqlTx}, map[string]error{}
 	for _, charge := range charges {
-		details := charge.Details.(chargeDetails)
-		if b.tokens != nil {
-			refusals[charge.Account] = b.assignToToken(ctx, tx, formatTokenKey(details.login, details.token), charge)
-		} else {
-			refusals[charge.Account] = b.debitAccount(tx, details.login, 1)
-		}
+		refusals[charge.Account] = b.debitAccount(tx, charge.Account, 1)
 	}
 	return refusals, tx.err
 }
 
-// assignToToken allows a token one live submission at a time, so that nobody fills a round for free.
-func (b *backend) assignToToken(ctx context.Context, tx *transaction, key string, charge payout.Charge) error {
-	token, outcome, err := b.readToken(ctx, tx, key)
-	switch {
-	case err != nil:
-		return err
-	case token == nil:
-		return errors.New("no token was issued for this request")
-	case outcome.Status != wire.StatusExpired:
-		return fmt.Errorf("%w: the token's previous submission is %s, expected expired", sqlstore.ErrRepeatedWithdrawal, outcome.Status)
-	}
-	charge.Details = nil
-	tx.writeValue(key, issuedToken{token.Backup, &charge})
-	return nil
-}
-
-// readToken also returns the outcome of the token's last submission. Without one, that is an expiry.
-func (b *backend) readToken(ctx context.Context, tx *transaction, key string) (token *issuedToken, outcome sqlstore.Outcome, err error) {
-	if !tx.readValue(key, &token) || tx.err != nil || token.Latest == nil {
-		return token, sqlstore.Outcome{Status: wire.StatusExpired}, tx.err
-	}
-	outcome, err = b.db.GetOutcomeTx(ctx, tx.Tx, token.Latest.NetworkID, token.Latest.SubmissionID)
-	return token, outcome, err
-}
-
-// getOutcome answers for the token's live submission, which can come from a lost
-// device, and otherwise for the submission in request.
-func (b *backend) getOutcome(ctx context.Context, login string, request attempt) (outcome sqlstore.Outcome, err error) {
+func (b *backend) getOutcome(ctx context.Context, account string, request attempt) (outcome sqlstore.Outcome, err error) {
 	submission, err := protocol.ParseSubmission(request.Submission)
 	if err != nil {
 		return outcome, err
 	}
 	err = b.db.updateRecords(ctx, func(tx *transaction) (err error) {
-		if _, outcome, err = b.readToken(ctx, tx, formatTokenKey(login, request.TokenRequest)); err == nil && outcome.Status == wire.StatusExpired {
-			outcome, err = b.db.GetOutcomeTx(ctx, tx.Tx, request.NetworkID, submission.ID(request.NetworkID))
-		}
+		outcome, err = b.db.GetOutcomeTx(ctx, tx.Tx, request.NetworkID, submission.ID(request.NetworkID))
 		if errors.Is(err, sqlstore.ErrUnrecordedRound) { // Only this back end signs for its devices, and it has charged for each signature.
 			outcome, err = sqlstore.Outcome{Status: wire.StatusExpired}, nil
 		}
 		if err == nil && outcome.Status == wire.StatusExpired && request.WithdrawalKey != "" {
-			err = checkWithdrawalUncharged(ctx, tx, formatAccountKey(login), request.WithdrawalKey)
+			err = checkWithdrawalUncharged(ctx, tx, account, request.WithdrawalKey)
 		} else if err == nil && outcome.Status != wire.StatusExpired {
-			err = checkAccount(ctx, tx, formatAccountKey(login), submission.ID(request.NetworkID))
+			err = checkAccount(ctx, tx, account, submission.ID(request.NetworkID))
 		}
 		return err
 	})
@@ -200,19 +142,4 @@ func checkWithdrawalUncharged(ctx context.Context, tx *transaction, account, wit
 		return sqlstore.ErrRepeatedWithdrawal
 	}
 	return err
-}
-
-// listBackups returns the backup of each token of the account that no round has published.
-func (b *backend) listBackups(ctx context.Context, login string, _ struct{}) (backups [][]byte, err error) {
-	err = b.db.updateRecords(ctx, func(tx *transaction) error {
-		for _, key := range tx.listKeys(formatTokenPrefix(login)) {
-			if token, outcome, err := b.readToken(ctx, tx, key); err != nil {
-				return err
-			} else if outcome.Status != wire.StatusPublished {
-				backups = append(backups, token.Backup)
-			}
-		}
-		return nil
-	})
-	return backups, err
 }

@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"encoding/json"
 	"flag"
 	"fmt"
 	"math/rand/v2"
@@ -13,6 +14,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"petrel.example/petrel/client/token"
 	"petrel.example/petrel/internal/testing/clustertest"
 )
 
@@ -21,7 +23,7 @@ var (
 	operatorCount   = flag.Int("operators", 3, "the number of operators in each balance test")
 )
 
-// crashPoint ends one run of a device at its first request whose path has a prefix.
+// crashPoint ends one run of a device at its first request whose path has a prefix. The path of a token.Request is its operation.
 type crashPoint struct {
 	pathPrefix  string
 	isDelivered bool // The request arrives, and only its response is lost.
@@ -35,7 +37,13 @@ type crashingTransport struct{ http.RoundTripper }
 
 func (c crashingTransport) RoundTrip(request *http.Request) (*http.Response, error) {
 	point, hasPoint := request.Context().Value(crashPointKey{}).(crashPoint)
-	if !hasPoint || !strings.HasPrefix(request.URL.Path, point.pathPrefix) {
+	path := request.URL.Path
+	if path == "/tokens" {
+		var body token.Request
+		requireSuccess(json.NewDecoder(requireValue(request.GetBody())).Decode(&body))
+		path = "/" + string(body.Operation)
+	}
+	if !hasPoint || !strings.HasPrefix(path, point.pathPrefix) {
 		return c.RoundTripper.RoundTrip(request)
 	}
 	if point.isDelivered {
@@ -52,14 +60,14 @@ type faultCounts struct{ crashes, absences atomic.Int64 }
 
 // withdrawUnderFaults repeats a withdrawal until it has an outcome. Up to three runs crash,
 // and after the first the device may stay offline until its submission can no longer be published.
-func withdrawUnderFaults(ctx context.Context, d device, recipient string, amount int, random *rand.Rand, counts *faultCounts) (uint64, error) {
-	pathPrefixes := []string{"/token", "/v1/status", "/authorize", "/v1/submissions", "/outcome"}
+func withdrawUnderFaults(ctx context.Context, d device, withdraw func(context.Context) (uint64, error), random *rand.Rand, counts *faultCounts) (uint64, error) {
+	pathPrefixes := []string{"/purchase", "/v1/status", "/authorize", "/v1/submissions", "/outcome"}
 	for runIndex := 0; ; runIndex++ {
 		runContext, stopRun := context.WithCancel(ctx)
 		if runIndex < 3 && random.IntN(2) == 0 {
 			runContext = context.WithValue(runContext, crashPointKey{}, crashPoint{pathPrefixes[random.IntN(len(pathPrefixes))], random.IntN(2) == 0, stopRun})
 		}
-		round, err := d.withdrawCoins(runContext, requireValue(d.createInstruction("1", recipient, amount)))
+		round, err := withdraw(runContext)
 		hasCrashed := runContext.Err() != nil
 		if stopRun(); err == nil || ctx.Err() != nil {
 			return round, err
@@ -78,12 +86,12 @@ func testBalanceUnderFaults(t *testing.T, executable string, usesTokens bool) {
 	for index := range accountCount {
 		deposits[fmt.Sprint("user-", index)] = 100 * *withdrawalCount
 	}
-	flags, amounts, pinnedKeys := "", []int{1}, tokenKeys(nil)
+	flags, amounts, pinnedKeys := "", []uint32{1}, (*token.PublicKeys)(nil)
 	if usesTokens {
 		flags, amounts, pinnedKeys = "-token-keys keys/private.json", denominations, w.generateKeys(t, "keys")
 	}
 	worker, backend := w.startServers(t, flags, deposits)
-	sharedDevice := w.newDevice(t, service{url: backend.url, transport: crashingTransport{&http.Transport{MaxIdleConnsPerHost: maxConcurrentDevices}}}, pinnedKeys)
+	sharedDevice := w.newDevice(t, service{url: backend.url, transport: crashingTransport{&http.Transport{MaxIdleConnsPerHost: maxConcurrentDevices}}})
 	ctx, cancel := context.WithTimeout(t.Context(), clustertest.Timeout+time.Duration(*withdrawalCount)*100*time.Millisecond)
 	defer cancel()
 
@@ -96,8 +104,16 @@ func testBalanceUnderFaults(t *testing.T, executable string, usesTokens bool) {
 			devices.Go(func() error {
 				d, random := sharedDevice, rand.New(rand.NewPCG(1, uint64(index)))
 				d.backend.login = fmt.Sprint("user-", index%accountCount)
-				amount := amounts[random.IntN(len(amounts))]
-				round, err := withdrawUnderFaults(ctx, d, fmt.Sprint("shop-", index), amount, random, &counts)
+				amount, recipient := int(amounts[random.IntN(len(amounts))]), fmt.Sprint("shop-", index)
+				withdraw := func(ctx context.Context) (uint64, error) {
+					if !usesTokens {
+						return d.withdrawCoin(ctx, "1", recipient)
+					}
+					recipients := []token.Recipient{requireValue(newInstruction(recipient)).Recipient}
+					_, err := d.newTokenDevice(pinnedKeys, token.Seed{1}).Withdraw(ctx, "1", uint64(amount), recipients)
+					return 0, err
+				}
+				round, err := withdrawUnderFaults(ctx, d, withdraw, random, &counts)
 				if round != 0 || usesTokens {
 					paidAmounts[index] = amount
 				}

@@ -39,8 +39,7 @@ func openDatabase(ctx context.Context, directory string) (*database, error) {
 	if err != nil {
 		return nil, err
 	}
-	if _, err := connections.ExecContext(ctx, "CREATE TABLE IF NOT EXISTS records (key TEXT PRIMARY KEY, value TEXT NOT NULL);"+
-		"CREATE INDEX IF NOT EXISTS token_requests ON records (substr(key, 72)) WHERE key GLOB 'token/*'"); err != nil {
+	if _, err := connections.ExecContext(ctx, "CREATE TABLE IF NOT EXISTS records (key TEXT PRIMARY KEY, value TEXT NOT NULL)"); err != nil {
 		return nil, err
 	}
 	store, err := sqlstore.OpenOutbox(ctx, connections, sqlstore.SQLite)
@@ -98,12 +97,4 @@ func (t *transaction) listKeys(prefix string) (keys []string) {
 	err := t.QueryRow("SELECT json_group_array(key) FROM records WHERE key >= $1 AND key < $2", prefix, prefix+"\U0010ffff").Scan(&encoded)
 	t.err = cmp.Or(t.err, err, json.Unmarshal(encoded, &keys))
 	return keys
-}
-
-// hasTokenRequest reports whether any account has the key of a token that differs from key only in the account.
-// The first 71 characters of such a key are the result of formatTokenPrefix.
-func (t *transaction) hasTokenRequest(key string) (isFound bool) {
-	err := t.QueryRow("SELECT EXISTS (SELECT 1 FROM records INDEXED BY token_requests WHERE key GLOB 'token/*' AND substr(key, 72) = substr($1, 72))", key).Scan(&isFound)
-	t.err = cmp.Or(t.err, err)
-	return isFound
 }

@@ -38,13 +38,13 @@ func TestFailedStatementChangesNoRecord(t *testing.T) {
 	db := &database{requireValue(sqlstore.OpenOutbox(ctx, injector.DB, sqlstore.SQLite)), injector.DB}
 	petrel, worker := client.New(cluster.Network.Network, client.Options{}), &payoutWorker{db: db, output: &report}
 	d := device{petrel: petrel, db: db, progress: io.Discard}
-	b := backend{petrel: petrel, db: db, issuerKey: cluster.IssuerKey, deposits: map[string]int{"alice": 3}}
+	b := backend{petrel: petrel, db: db, issuerKey: cluster.IssuerKey, deposits: map[string]int{formatAccountKey("alice"): 3}}
 	b.charger = db.NewCharger(b.debitCharges)
 
 	for index, name := range []string{"carol", "dave", "unsent"} {
 		var saved withdrawal
 		prepareWithdrawal := func() (err error) {
-			saved, err = buyToken(t, d, name, name, 1)
+			saved, err = d.loadWithdrawal(ctx, name, name)
 			return err
 		}
 		failEachStatement(prepareWithdrawal)
@@ -52,7 +52,7 @@ func TestFailedStatementChangesNoRecord(t *testing.T) {
 		failEachStatement(prepareWithdrawal)
 		signed := attempt{NetworkID: cluster.ID}
 		failEachStatement(func() (err error) {
-			signed.Submission, err = b.authorizeSubmission(ctx, "alice", saved.attempt)
+			signed.Submission, err = b.authorizeSubmission(ctx, formatAccountKey("alice"), saved.attempt)
 			return err
 		})
 		if index < 2 {

@@ -2,13 +2,12 @@ package main
 
 import (
 	"context"
+	"crypto/hkdf"
 	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io"
-	"maps"
 	"os"
-	"slices"
 	"time"
 
 	"petrel.example/petrel/client"
@@ -26,7 +25,6 @@ const (
 type attempt struct {
 	NetworkID     protocol.Hash `json:"network_id"`
 	Submission    []byte        `json:"submission"`
-	TokenRequest  tokenRequest  `json:"token_request,omitzero"`
 	WithdrawalKey string        `json:"withdrawal_key,omitempty"`
 }
 
@@ -46,49 +44,43 @@ type withdrawal struct {
 	attempt
 	Instruction  instruction `json:"instruction"`
 	AttemptCount int         `json:"attempt_count"`
-	// KeySuffix separates a recovered withdrawal from one with the same -id and -to, but another amount.
-	KeySuffix string `json:"key_suffix,omitempty"`
+	key          string
 }
 
-func (w withdrawal) formatKey() string {
-	return fmt.Sprintf("withdrawal/%x%s", w.Instruction.Serial, w.KeySuffix)
+// formatWithdrawalKey returns the database key of a withdrawal.
+func formatWithdrawalKey(name, recipient string) string {
+	hash, _ := hkdf.Key(sha256.New, make([]byte, 32), nil, "wallet/v1/serial/"+recipient+"/"+name, 32) // The length is valid.
+	return fmt.Sprintf("withdrawal/%x", hash)
 }
 
+// device withdraws single coins. tokendevice.go has the same for tokens.
 type device struct {
 	petrel          *client.Client
 	db              *database
 	backend         service
-	pinnedKeys      tokenKeys // An app has the public keys built in. It never takes them from the back end.
-	seed            seed      // Zero without tokens.
 	maxAttemptCount int
 	progress        io.Writer
-	// withdrawalKey lets the back end recognize a withdrawal without a token that this device has forgotten.
+	// withdrawalKey lets the back end recognize a withdrawal that this device has forgotten.
 	withdrawalKey string
-	isRecovering  bool
 }
 
-func openDevice(petrel *client.Client, db *database) (d device, err error) {
-	d = device{petrel: petrel, db: db, backend: service{url: *backendURL, login: *loginToken}, maxAttemptCount: *maxAttemptCount, progress: os.Stdout}
-	if d.pinnedKeys, err = loadTokenKeys(publicKeyKind); d.pinnedKeys != nil {
-		d.seed, err = loadSeed()
-	}
-	return d, err
+func newDevice(petrel *client.Client, db *database) device {
+	return device{petrel, db, service{url: *backendURL, login: *loginToken}, *maxAttemptCount, os.Stdout, ""}
 }
 
 func runWithdrawal(ctx context.Context, petrel *client.Client, db *database) error {
-	d, err := openDevice(petrel, db)
-	if err != nil {
-		return err
-	} else if *withdrawalID == "" {
+	d := newDevice(petrel, db)
+	if *withdrawalID == "" {
 		return errors.New("the flag -id is required")
-	} else if d.pinnedKeys == nil {
-		d.withdrawalKey = fmt.Sprintf("%x", sha256.Sum256([]byte(*withdrawalID)))
-	}
-	payment, err := d.createInstruction(*withdrawalID, *recipient, *amount)
-	if err != nil {
+	} else if *tokenKeysPath != "" {
+		return d.withdrawTokens(ctx)
+	} else if *amount != 1 {
+		return fmt.Errorf("amount %d, expected 1 without -token-keys", *amount)
+	} else if _, err := newInstruction(*recipient); err != nil {
 		return err
 	}
-	return printOutcome(d.withdrawCoins(ctx, payment))
+	d.withdrawalKey = fmt.Sprintf("%x", sha256.Sum256([]byte(*withdrawalID)))
+	return printOutcome(d.withdrawCoin(ctx, *withdrawalID, *recipient))
 }
 
 func printOutcome(round uint64, err error) error {
@@ -104,29 +96,17 @@ func printOutcome(round uint64, err error) error {
 	return err
 }
 
-// createInstruction returns the same result, which has no token yet, on every device with the same seed.
-func (d device) createInstruction(name, recipient string, amount int) (instruction, error) {
-	if d.pinnedKeys == nil && amount != 1 {
-		return instruction{}, fmt.Errorf("amount %d, expected 1 without -token-keys", amount)
-	} else if d.pinnedKeys != nil && d.pinnedKeys[amount] == nil {
-		return instruction{}, fmt.Errorf("amount %d, expected one of the denominations %v", amount, slices.Sorted(maps.Keys(d.pinnedKeys)))
-	}
-	payment, err := newInstruction(recipient)
-	payment.Amount, payment.Serial = uint32(amount), d.seed.deriveSerial(name, recipient)
-	return payment, err
-}
-
-// withdrawCoins returns the round that published the withdrawal. It encrypts the payload
-// anew each time that the payout loop reports an expiry. Without tokens it gives up after
-// maxAttemptCount of those, and returns 0. After an error it is safe to call it again.
-func (d device) withdrawCoins(ctx context.Context, payment instruction) (uint64, error) {
-	saved, err := d.prepareOnce(ctx, payment)
+// withdrawCoin returns the round that published the withdrawal. It encrypts the payload
+// anew each time that the payout loop reports an expiry. It gives up after maxAttemptCount
+// of those, and returns 0. After an error it is safe to call it again.
+func (d device) withdrawCoin(ctx context.Context, name, recipient string) (uint64, error) {
+	saved, err := d.loadWithdrawal(ctx, name, recipient)
 	if err == nil && saved.AttemptCount == 0 {
 		err = d.startAttempt(ctx, &saved)
 	}
 	for ; err == nil; err = d.startAttempt(ctx, &saved) {
 		round, err := d.completeAttempt(ctx, saved.attempt)
-		if err != nil || round != 0 || (d.pinnedKeys == nil && saved.AttemptCount >= d.maxAttemptCount) {
+		if err != nil || round != 0 || saved.AttemptCount >= d.maxAttemptCount {
 			return round, err
 		}
 		fmt.Fprintln(d.progress, "expired; submitting again")
@@ -135,37 +115,22 @@ func (d device) withdrawCoins(ctx context.Context, payment instruction) (uint64,
 	return 0, err
 }
 
-// prepareOnce returns the saved withdrawal, or else a new one with its token.
-func (d device) prepareOnce(ctx context.Context, payment instruction) (withdrawal, error) {
-	saved := withdrawal{Instruction: payment}
-	err := d.db.updateRecords(ctx, func(tx *transaction) error {
-		if tx.readValue(saved.formatKey(), &saved) && saved.Instruction.Amount != payment.Amount {
-			if !d.isRecovering {
-				return fmt.Errorf("amount %d, but this withdrawal was started with %d", payment.Amount, saved.Instruction.Amount)
-			}
-			saved = withdrawal{Instruction: payment, KeySuffix: fmt.Sprint("/", payment.Amount)} // Its token is paid for.
-			tx.readValue(saved.formatKey(), &saved)
-		}
-		tx.writeValue(saved.formatKey(), saved)
-		return nil
-	})
-	if err != nil || d.pinnedKeys == nil || saved.AttemptCount > 0 {
-		return saved, err
+// loadWithdrawal returns the saved withdrawal, or else a new one.
+func (d device) loadWithdrawal(ctx context.Context, name, recipient string) (withdrawal, error) {
+	payment, err := newInstruction(recipient)
+	saved := withdrawal{Instruction: payment, key: formatWithdrawalKey(name, recipient)}
+	if err == nil {
+		err = d.db.updateRecords(ctx, func(tx *transaction) error {
+			tx.readValue(saved.key, &saved)
+			return nil
+		})
 	}
-	token, err := d.pinnedKeys.obtainToken(int(payment.Amount), payment.encodeTokenInput(), d.seed.deriveBlind(payment), func(request tokenRequest) (response tokenResponse, err error) {
-		saved.TokenRequest, err = request, d.backend.postJSON(ctx, "/token", tokenOrder{request, d.seed.encryptBackup(payment), d.pinnedKeys[request.Amount]}, &response)
-		return response, err
-	})
-	copy(saved.Instruction.Token[:], token)
 	return saved, err
 }
 
 // startAttempt replaces the submission of saved, which must be absent or expired.
 func (d device) startAttempt(ctx context.Context, saved *withdrawal) error {
 	payment := saved.Instruction
-	if d.pinnedKeys == nil { // Without a seed, anybody could guess the name behind the serial number.
-		payment = instruction{Recipient: payment.Recipient}
-	}
 	petrel, err := d.petrel.FindOpenNetwork(ctx)
 	if err != nil {
 		return err
@@ -177,10 +142,10 @@ func (d device) startAttempt(ctx context.Context, saved *withdrawal) error {
 	saved.NetworkID, saved.Submission, saved.WithdrawalKey = petrel.Network().ID, submissions[0][:], d.withdrawalKey
 	saved.AttemptCount++
 	return d.db.updateRecords(ctx, func(tx *transaction) error {
-		if stored := (withdrawal{}); tx.readValue(saved.formatKey(), &stored) && stored.AttemptCount >= saved.AttemptCount {
+		if stored := (withdrawal{key: saved.key}); tx.readValue(saved.key, &stored) && stored.AttemptCount >= saved.AttemptCount {
 			*saved = stored // Another process was first. A second submission would be a second withdrawal.
 		}
-		tx.writeValue(saved.formatKey(), saved)
+		tx.writeValue(saved.key, saved)
 		return nil
 	})
 }
@@ -193,7 +158,7 @@ func (d device) completeAttempt(ctx context.Context, saved attempt) (uint64, err
 	defer stopSending()
 	if authorizeErr == nil {
 		go d.sendUntilReceipt(sendContext, signed)
-	} else if errors.Is(authorizeErr, sqlstore.ErrOtherAccount) || (errors.Is(authorizeErr, sqlstore.ErrRepeatedWithdrawal) && d.pinnedKeys == nil) {
+	} else if errors.Is(authorizeErr, sqlstore.ErrOtherAccount) || errors.Is(authorizeErr, sqlstore.ErrRepeatedWithdrawal) {
 		return 0, authorizeErr
 	}
 	for ; ; time.Sleep(pollInterval) {
@@ -203,10 +168,8 @@ func (d device) completeAttempt(ctx context.Context, saved attempt) (uint64, err
 			return 0, err
 		case outcome.Status == wire.StatusPublished || outcome.Status == wire.StatusExpired:
 			return outcome.Round, nil
-		case outcome.Status == wire.StatusUnknown && errors.Is(authorizeErr, sqlstore.ErrRepeatedWithdrawal):
-			return d.completeAttempt(ctx, saved) // The lost device's submission has expired since the refusal.
 		case authorizeErr != nil && (outcome.Status != wire.StatusPending || !errors.Is(authorizeErr, errRefused)):
-			return 0, authorizeErr // A refusal with a pending outcome means that a lost device has submitted the token.
+			return 0, authorizeErr // With a pending outcome, an earlier run was charged, and the label is now too old.
 		}
 	}
 }

@@ -21,6 +21,7 @@ import (
 	"time"
 
 	"petrel.example/petrel/client"
+	"petrel.example/petrel/client/token"
 	"petrel.example/petrel/internal/operator/api/apitest"
 	"petrel.example/petrel/internal/testing/clustertest"
 	"petrel.example/petrel/protocol"
@@ -70,20 +71,22 @@ func (w *testWallet) writeFile(name string, content []byte) {
 }
 
 // generateKeys runs keygen for the directory name and returns the public keys.
-func (w *testWallet) generateKeys(t *testing.T, name string) tokenKeys {
+func (w *testWallet) generateKeys(t *testing.T, name string) *token.PublicKeys {
 	requireSuccess(w.startProcess(t, "keygen -data "+name).Wait(t.Context()))
-	var keysByKind map[string]tokenKeys
-	requireSuccess(readJSONFile(name, filepath.Join(w.directory, name, "public.json"), &keysByKind))
-	return keysByKind[publicKeyKind]
+	return w.readPublicKeys(name)
+}
+
+func (w *testWallet) readPublicKeys(name string) *token.PublicKeys {
+	return requireValue(readSecretFile(name, filepath.Join(w.directory, name, "public.json"), token.ParsePublicKeys))
 }
 
 // serverProcess is a program behind a reverse proxy, which keeps its URL across restarts.
 type serverProcess struct {
 	*clustertest.Process
-	wallet            *testWallet
-	arguments, url    string
-	target            atomic.Pointer[url.URL] // Nil while the program is down.
-	hasOutcomeRequest atomic.Bool
+	wallet         *testWallet
+	arguments, url string
+	target         atomic.Pointer[url.URL] // Nil while the program is down.
+	requestCount   atomic.Int64
 }
 
 func (w *testWallet) startServer(t *testing.T, arguments string) *serverProcess {
@@ -91,9 +94,7 @@ func (w *testWallet) startServer(t *testing.T, arguments string) *serverProcess 
 	proxy := httptest.NewServer(&httputil.ReverseProxy{
 		Rewrite: func(request *httputil.ProxyRequest) {
 			request.SetURL(cmp.Or(s.target.Load(), &url.URL{}))
-			if request.In.URL.Path == "/outcome" {
-				s.hasOutcomeRequest.Store(true)
-			}
+			s.requestCount.Add(1)
 		},
 		Transport: &http.Transport{MaxIdleConnsPerHost: 1000},
 		ErrorLog:  log.New(io.Discard, "", 0),
@@ -121,12 +122,17 @@ func (w *testWallet) startServers(t *testing.T, flags string, deposits map[strin
 	return w.startServer(t, "payout -data ledger "+flags), w.startServer(t, "backend -data ledger -deposits deposits.json "+flags)
 }
 
-// newDevice returns a device in this process, and writes its seed to the file "seed".
-func (w *testWallet) newDevice(t *testing.T, backend service, pinnedKeys tokenKeys) device {
-	d := device{client.New(w.network, client.Options{Transport: backend.transport}), openTestDatabase(t, t.TempDir()), backend, pinnedKeys, seed{}, 1, io.Discard, "", false}
-	rand.Read(d.seed[:])
-	w.writeFile("seed", fmt.Appendf(nil, "\ufeff%X\r\n", d.seed))
-	return d
+// newDevice returns a device in this process.
+func (w *testWallet) newDevice(t *testing.T, backend service) device {
+	return device{client.New(w.network, client.Options{Transport: backend.transport}), openTestDatabase(t, t.TempDir()), backend, 1, io.Discard, ""}
+}
+
+// newTokenDevice also writes the device's seed to the file "seed".
+func (w *testWallet) newTokenDevice(t *testing.T, backend service, pinnedKeys *token.PublicKeys) *token.Device {
+	var seed token.Seed
+	rand.Read(seed[:])
+	w.writeFile("seed", fmt.Appendf(nil, "\ufeff%X\r\n", seed))
+	return w.newDevice(t, backend).newTokenDevice(pinnedKeys, seed)
 }
 
 func openTestDatabase(t *testing.T, directory string) *database {

@@ -14,12 +14,10 @@ import (
 	"time"
 
 	"petrel.example/petrel/client/payout/sqlstore"
+	"petrel.example/petrel/client/token"
 )
 
-const (
-	maxRequestSize  = 4096
-	maxResponseSize = 16 << 20
-)
+const maxResponseSize = 16 << 20
 
 // errRefused marks an error of the operation behind a handler.
 var errRefused = errors.New("refused")
@@ -32,28 +30,28 @@ type refusalError struct {
 
 func (e refusalError) Unwrap() []error { return []error{e.error, e.reason} }
 
-// readJSONFile names flagName instead of path, where a user may have pasted the file's secret content.
-func readJSONFile(flagName, path string, destination any) error {
+// readSecretFile names flagName instead of path, where a user may have pasted the file's secret content.
+func readSecretFile[Value any](flagName, path string, parse func([]byte) (Value, error)) (value Value, err error) {
 	text, err := os.ReadFile(path)
 	if err != nil {
-		return fmt.Errorf("%s: %w", flagName, errors.Unwrap(err))
-	} else if err := json.Unmarshal(text, destination); err != nil {
-		return fmt.Errorf("%s: %w", flagName, err)
+		return value, fmt.Errorf("%s: %w", flagName, errors.Unwrap(err))
+	} else if value, err = parse(text); err != nil {
+		return value, fmt.Errorf("%s: %w", flagName, err)
 	}
-	return nil
+	return value, nil
 }
 
-// newJSONHandler passes the login token and the JSON body of a request to runOperation,
-// if that token is a key of deposits.
-func newJSONHandler[Request, Response any](deposits map[string]int, runOperation func(ctx context.Context, login string, request Request) (Response, error)) http.HandlerFunc {
+// newJSONHandler passes the account of a request's login token and its JSON body to runOperation,
+// if that account is a key of deposits.
+func newJSONHandler[Request, Response any](deposits map[string]int, runOperation func(ctx context.Context, account string, request Request) (Response, error)) http.HandlerFunc {
 	return func(writer http.ResponseWriter, request *http.Request) {
 		var body Request
-		login := strings.TrimPrefix(request.Header.Get("Authorization"), "Bearer ")
-		if _, isKnown := deposits[login]; !isKnown {
+		account := formatAccountKey(strings.TrimPrefix(request.Header.Get("Authorization"), "Bearer "))
+		if _, isKnown := deposits[account]; !isKnown {
 			http.Error(writer, "unknown login token", http.StatusUnauthorized)
 		} else if err := json.NewDecoder(request.Body).Decode(&body); err != nil {
 			http.Error(writer, err.Error(), http.StatusBadRequest)
-		} else if response, err := runOperation(request.Context(), login, body); err != nil {
+		} else if response, err := runOperation(request.Context(), account, body); err != nil {
 			http.Error(writer, err.Error(), http.StatusConflict)
 		} else {
 			writer.Header().Set("Content-Type", "application/json")
@@ -68,7 +66,7 @@ func serveRequests(handler http.Handler) error {
 		return err
 	}
 	fmt.Printf("listening on http://%s\n", listener.Addr())
-	server := &http.Server{Handler: http.MaxBytesHandler(handler, maxRequestSize), ReadTimeout: 10 * time.Second}
+	server := &http.Server{Handler: http.MaxBytesHandler(handler, token.MaxRequestSize), ReadTimeout: 10 * time.Second}
 	return server.Serve(listener)
 }
 

@@ -14,15 +14,14 @@ func testLastCutoffOfAKeyIsRefundedAndPaidOnce(t *testing.T, executable string) 
 	cluster.UpgradeAndAdoptKey()
 	cluster.PublishThrough(firstLabel - 1)
 	worker, backend := w.startServers(t, "", map[string]int{"alice": 5})
-	d := w.newDevice(t, service{url: backend.url, login: "alice"}, nil)
+	d := w.newDevice(t, service{url: backend.url, login: "alice"})
 	d.db = openTestDatabase(t, w.directory+"/phone")
-	d.seed = seed{}
-	saved := requireValue(d.prepareOnce(t.Context(), requireValue(d.createInstruction("1", "carol", 1))))
-	payload := instruction{Recipient: saved.Instruction.Recipient}.encodePayload()
+	saved := requireValue(d.loadWithdrawal(t.Context(), "1", "carol"))
+	payload := saved.Instruction.encodePayload()
 	late := cluster.Encryptor.Encrypt(firstLabel-1, []protocol.Payload{payload})[0]
 	saved.NetworkID, saved.Submission, saved.AttemptCount = cluster.ID, late[:], 1
 	requireSuccess(d.db.updateRecords(t.Context(), func(tx *transaction) error {
-		tx.writeValue(saved.formatKey(), saved)
+		tx.writeValue(saved.key, saved)
 		return nil
 	}))
 

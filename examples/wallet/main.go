@@ -1,6 +1,8 @@
 // Wallet is an example of the programs that a wallet needs to use Petrel:
 //
 //	wallet keygen     writes one token key for each denomination
+//	wallet rotate     adds an epoch with new keys to those files
+//	wallet retire     ends the validity of an earlier epoch's tokens, and deletes the spent ones
 //	wallet withdraw   on a user's device: encrypts a recipient and submits it
 //	wallet recover    on a new device: finishes the withdrawals of a lost one
 //	wallet backend    debits the user and authorizes, without seeing the recipient
@@ -37,15 +39,23 @@ var (
 	backendURL      = flag.String("backend", "http://127.0.0.1:7080", "withdraw, recover: `URL` of the back end")
 	loginToken      = flag.String("token", "", "withdraw, recover: the account's secret login token")
 	withdrawalID    = flag.String("id", "", "withdraw: name of the withdrawal within the account; the same name resumes it")
-	recipient       = flag.String("to", "", "withdraw: a fresh recipient, 1 to 64 lower-case letters, digits and hyphens")
-	amount          = flag.Int("amount", 1, "withdraw: the number of coins, which must be a denomination")
+	recipient       = flag.String("to", "", "withdraw: a fresh recipient, 1 to 64 lower-case letters, digits and hyphens; with several tokens, one for each, separated by commas")
+	amount          = flag.Uint64("amount", 1, "withdraw: the number of coins, which is split into tokens of 100, 10 and 1")
 	seedPath        = flag.String("seed", "", "withdraw, recover: `file` with the user's secret seed of 64 hexadecimal digits; only with -token-keys")
 	maxAttemptCount = flag.Int("attempts", 10, "withdraw: without -token-keys, give up after this many expiries")
+
+	allowsRepeatedRecipient = flag.Bool("allow-repeated-recipient", false, "withdraw: pay several tokens to one recipient, although their sum can identify the account")
+	allowsSecondPublication = flag.Bool("allow-second-publication", false, "withdraw, recover: submit a token again after the wallet has abandoned its round, although that links it to the account")
+
+	epochStart         = flag.String("start", "", "rotate: the `time` from which devices use the new keys, such as 2027-03-01T00:00:00Z")
+	epochNumber        = flag.Int("epoch", -1, "retire: the `number` of the epoch")
+	maxForfeitedAmount = flag.Int64("forfeit", 0, "retire: the most `coins` in unspent tokens that may become worthless")
 
 	issuerKeyPath = flag.String("issuer-key", "", "backend: issuer key `file` (default $PETREL_ISSUER_KEY)")
 	depositsPath  = flag.String("deposits", "", "backend: JSON `file` with the coins deposited for each login token")
 
 	checkpointPath = flag.String("checkpoint", "", "payout, abandon: `file` for a copy of the checkpoint, best on a disk that is not restored with -data (default checkpoint.json in -data)")
+	sharesNetwork  = flag.Bool("shared", false, "payout: expect the inputs of other wallets; only with -token-keys")
 	isForced       = flag.Bool("force", false, "abandon: give up the network even if it still publishes")
 )
 
@@ -55,7 +65,11 @@ var commands = map[string]func(context.Context, *client.Client, *database) error
 	"backend":  runBackend,
 	"payout":   runPayout,
 	"abandon":  runAbandonment,
+	"retire":   runRetirement,
 }
+
+// keyCommands need no network.
+var keyCommands = map[string]func(directory string) error{"keygen": generateTokenKeys, "rotate": rotateTokenKeys}
 
 var clientOptions = client.Options{OnRetry: func(err error) { log.Print(err) }}
 
@@ -92,8 +106,8 @@ func main() {
 		return addedIssuers[len(addedIssuers)-1].UnmarshalText([]byte(text))
 	})
 	flag.CommandLine.Parse(os.Args[min(2, len(os.Args)):])
-	if *dataDirectory == "" || flag.NArg() > 0 || (commands[os.Args[1]] == nil && os.Args[1] != "keygen") {
-		log.Print("usage: wallet keygen|withdraw|recover|backend|payout|abandon -data DIRECTORY [flags]")
+	if *dataDirectory == "" || flag.NArg() > 0 || (commands[os.Args[1]] == nil && keyCommands[os.Args[1]] == nil) {
+		log.Print("usage: wallet keygen|rotate|retire|withdraw|recover|backend|payout|abandon -data DIRECTORY [flags]")
 		flag.PrintDefaults()
 		os.Exit(2)
 	}
@@ -103,8 +117,8 @@ func main() {
 }
 
 func runCommand(name string) error {
-	if name == "keygen" {
-		return generateTokenKeys(*dataDirectory)
+	if run := keyCommands[name]; run != nil {
+		return run(*dataDirectory)
 	}
 	network, err := protocol.LoadNetwork(cmp.Or(*networkPath, os.Getenv("PETREL_NETWORK")))
 	if err != nil {

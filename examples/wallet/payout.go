@@ -10,28 +10,26 @@ import (
 	"log"
 	"os"
 	"path/filepath"
-	"runtime"
-	"slices"
 	"strings"
-	"sync"
 
 	"petrel.example/petrel/client"
 	"petrel.example/petrel/client/payout"
 	"petrel.example/petrel/client/payout/sqlstore"
+	"petrel.example/petrel/client/token"
 	"petrel.example/petrel/protocol"
 )
 
 // payoutWorker pays from the outbox, and reconciles each round.
 type payoutWorker struct {
 	db     *database
-	store  payout.Store // It stops the worker if wallet.db has gone back to an earlier state.
-	tokens tokenAuthority
+	store  payout.Store         // It stops the worker if wallet.db has gone back to an earlier state.
+	tokens *sqlstore.TokenStore // Nil in a wallet without tokens.
 	output io.Writer
 }
 
 func openPayoutWorker(ctx context.Context, db *database) (*payoutWorker, error) {
 	store := payout.GuardAgainstRollback(db.Outbox, cmp.Or(*checkpointPath, filepath.Join(*dataDirectory, "checkpoint.json")))
-	tokens, err := loadTokenAuthority(ctx, db)
+	tokens, err := openTokenStore(ctx, db)
 	if err != nil {
 		return nil, err
 	}
@@ -49,9 +47,7 @@ func runPayout(ctx context.Context, petrel *client.Client, db *database) error {
 	options.OnSettlement = func(header protocol.Header, sequence uint64) error {
 		return worker.reconcileRound(ctx, sequence, header)
 	}
-	if worker.tokens != nil { // A token proves its own value, so no issuer can create coins.
-		options.AllowAnyIssuer, options.AllowUnchargedInputs = true, true
-	} else {
+	if options.UsesTokens = worker.tokens != nil; !options.UsesTokens {
 		options.Client.TrustedIssuers = append(addedIssuers, petrel.Network().Issuers...)
 	}
 	fmt.Println("following network", petrel.Network().ID)
@@ -112,49 +108,31 @@ func (w *payoutWorker) reconcileLastRound(ctx context.Context) error {
 }
 
 // makePayments runs in the transaction that takes payments out of the outbox.
-func (w *payoutWorker) makePayments(_ context.Context, sqlTx *sql.Tx, payments sqlstore.Payments) error {
-	tx, paidCoins := &transaction{Tx: sqlTx}, 0
-	record := batchRecord{ExpiredCount: len(payments.Refunds)}
-	for index, amount := range w.computeAmounts(payments.Outputs) {
-		output := payments.Outputs[index]
-		switch payment := decodePayload(output.Payload); {
-		case amount == 0:
-			record.ForgedCount++
-		case w.tokens != nil && tx.addToCounter(fmt.Sprintf("spent-token/%x", payment.Token), 1) > 1:
-			record.RepeatedCount++
-		default:
-			tx.addToCounter("balance/"+payment.getRecipient(), amount)
-			paidCoins += amount
-			record.PaidOutputs = append(record.PaidOutputs, fmt.Sprint(output.Round, ":", output.Index))
-		}
+func (w *payoutWorker) makePayments(ctx context.Context, sqlTx *sql.Tx, payments sqlstore.Payments) error {
+	if w.tokens != nil {
+		return w.tokens.WrapPayFunc(creditRecipients)(ctx, sqlTx, payments)
 	}
-	tx.addToCounter(paidCoinsKey, paidCoins)
-	if w.tokens == nil { // An issued token can still be spent, so it is never refunded.
-		for _, charge := range payments.Refunds {
-			tx.addToCounter(charge.Account, -1)
-		}
-		tx.addToCounter(refundedCoinsKey, len(payments.Refunds))
+	tx, batch := &transaction{Tx: sqlTx}, sqlstore.TokenPayments{ExpiredCount: len(payments.Refunds)}
+	for _, output := range payments.Outputs {
+		payment := sqlstore.TokenPayment{OutputID: output.OutputID, Recipient: token.Recipient(output.Payload), Amount: 1}
+		batch.Payments = append(batch.Payments, payment)
 	}
-	tx.writeValue(fmt.Sprintf("%s%020d", batchRecordPrefix, tx.addToCounter("total/batches", 1)), record)
-	return tx.err
+	for _, charge := range payments.Refunds {
+		tx.addToCounter(charge.Account, -1)
+	}
+	tx.addToCounter(refundedCoinsKey, len(payments.Refunds))
+	return cmp.Or(tx.err, creditRecipients(ctx, sqlTx, batch))
 }
 
-// computeAmounts returns the value of each output, which is 0 if its token is invalid.
-func (w *payoutWorker) computeAmounts(outputs []client.Output) []int {
-	if w.tokens == nil {
-		return slices.Repeat([]int{1}, len(outputs))
+func creditRecipients(_ context.Context, sqlTx *sql.Tx, batch sqlstore.TokenPayments) error {
+	tx, paidCoins := &transaction{Tx: sqlTx}, 0
+	record := batchRecord{ForgedCount: batch.InvalidCount, RepeatedCount: batch.RepeatedCount, ExpiredCount: batch.ExpiredCount}
+	for _, payment := range batch.Payments {
+		tx.addToCounter("balance/"+formatRecipient(payment.Recipient), int(payment.Amount))
+		paidCoins += int(payment.Amount)
+		record.PaidOutputs = append(record.PaidOutputs, fmt.Sprint(payment.Round, ":", payment.Index))
 	}
-	amounts, workerCount := make([]int, len(outputs)), runtime.GOMAXPROCS(0)
-	var workers sync.WaitGroup
-	for first := range workerCount {
-		workers.Go(func() {
-			for i := first; i < len(outputs); i += workerCount {
-				if payment := decodePayload(outputs[i].Payload); w.tokens.isTokenValid(payment) {
-					amounts[i] = int(payment.Amount)
-				}
-			}
-		})
-	}
-	workers.Wait()
-	return amounts
+	tx.addToCounter(paidCoinsKey, paidCoins)
+	tx.writeValue(fmt.Sprintf("%s%020d", batchRecordPrefix, tx.addToCounter("total/batches", 1)), record)
+	return tx.err
 }

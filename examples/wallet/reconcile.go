@@ -61,7 +61,7 @@ func (w *payoutWorker) writeReconciliation(ctx context.Context, sequence uint64,
 	})
 	if err != nil {
 		return err
-	} else if record.AuthorizedCount != header.InputCount || record.TotalOutstanding < 0 {
+	} else if record.AuthorizedCount != header.InputCount && !*sharesNetwork || record.TotalOutstanding < 0 {
 		log.Printf("ALERT: round %d has inputs or payments that nobody was charged for; an issuer or token key may be stolen", header.Round)
 	}
 	_, err = io.WriteString(w.output, report)
@@ -92,8 +92,12 @@ func (r *reconciliation) readTotals(tx *transaction) {
 func (r reconciliation) String() string {
 	event := "network abandoned:"
 	if r.Header.Round != 0 {
-		event = fmt.Sprintf("round %d: %d inputs, %d authorized, %d paid, %d forged, %d repeated,",
-			r.Header.Round, r.Header.InputCount, r.AuthorizedCount, r.PaidCount, r.ForgedCount, r.RepeatedCount)
+		invalidKind := "forged"
+		if *sharesNetwork {
+			invalidKind = "foreign or forged"
+		}
+		event = fmt.Sprintf("round %d: %d inputs, %d authorized, %d paid, %d %s, %d repeated,",
+			r.Header.Round, r.Header.InputCount, r.AuthorizedCount, r.PaidCount, r.ForgedCount, invalidKind, r.RepeatedCount)
 	}
 	return fmt.Sprintf("%s %d expired; coins: %d charged = %d paid + %d refunded + %d outstanding",
 		event, r.ExpiredCount, r.TotalCharged, r.TotalPaid, r.TotalRefunded, r.TotalOutstanding)

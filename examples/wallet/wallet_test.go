@@ -1,7 +1,10 @@
 package main
 
 import (
+	"cmp"
+	"context"
 	"database/sql"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -11,6 +14,7 @@ import (
 
 	"petrel.example/petrel/client/payout"
 	"petrel.example/petrel/client/payout/sqlstore"
+	"petrel.example/petrel/client/token"
 	"petrel.example/petrel/client/wire"
 	"petrel.example/petrel/internal/operator/api/apitest"
 	"petrel.example/petrel/internal/testing/clustertest"
@@ -32,6 +36,8 @@ func TestWallet(t *testing.T) {
 		"a device without its storage is not debited again": testDeviceWithoutStorageIsNotDebitedAgain,
 		"a trial round is skipped":                          testTrialRoundIsSkipped,
 		"RecoveryOfTwoAmounts":                              testRecoveryOfTwoAmounts,
+		"TokensOfRelease040":                                testTokensOfRelease040,
+		"RotationAndRetirement":                             testRotationAndRetirement,
 		"InterruptedKeygen":                                 testInterruptedKeygenIsCompleted,
 		"PositionalArgument":                                testPositionalArgumentIsRefused,
 		"LastCutoffOfAKey":                                  testLastCutoffOfAKeyIsRefundedAndPaidOnce,
@@ -54,16 +60,38 @@ func testPositionalArgumentIsRefused(t *testing.T, executable string) {
 	process.WaitForExit(2)
 }
 
-func encryptAttempt(cluster *apitest.Cluster, payment instruction, request tokenRequest) attempt {
-	return attempt{cluster.ID, cluster.Encryptor.Encrypt(1, []protocol.Payload{payment.encodePayload()})[0][:], request, ""}
+func encryptAttempt(cluster *apitest.Cluster, payload protocol.Payload) attempt {
+	return attempt{cluster.ID, cluster.Encryptor.Encrypt(1, []protocol.Payload{payload})[0][:], ""}
 }
 
 func requestAuthorization(t *testing.T, backend *serverProcess, login string, request attempt) error {
 	return service{url: backend.url, login: login}.postJSON(t.Context(), "/authorize", request, new([]byte))
 }
 
-func buyToken(t *testing.T, d device, name, recipient string, amount int) (withdrawal, error) {
-	return d.prepareOnce(t.Context(), requireValue(d.createInstruction(name, recipient, amount)))
+func buyToken(t *testing.T, d *token.Device, name, recipient string, amount uint64) (token.PurchasedToken, error) {
+	tokens, err := d.BuyTokens(t.Context(), name, amount, []token.Recipient{requireValue(newInstruction(recipient)).Recipient})
+	if err != nil {
+		return token.PurchasedToken{}, err
+	}
+	return tokens[0], nil
+}
+
+// authorizeToken returns a signed submission with label 1, which contains purchased.Token.
+func authorizeToken(t *testing.T, cluster *apitest.Cluster, d *token.Device, purchased token.PurchasedToken) (*protocol.Submission, error) {
+	unsigned := token.Attempt{NetworkID: cluster.ID, Submission: encryptAttempt(cluster, purchased.EncodePayload()).Submission}
+	response, err := d.CallBackend(t.Context(), token.Request{Operation: token.OperationAuthorize, Blinded: purchased.Blinded, Attempt: unsigned})
+	if err != nil || response.Refusal != "" {
+		return nil, cmp.Or(err, errors.New(response.Refusal))
+	}
+	return protocol.ParseSubmission(response.Submission)
+}
+
+func sendToken(t *testing.T, cluster *apitest.Cluster, d *token.Device, purchased token.PurchasedToken) error {
+	signed, err := authorizeToken(t, cluster, d, purchased)
+	if err == nil {
+		_, err = d.Client.Submit(t.Context(), signed)
+	}
+	return err
 }
 
 func testResubmissionWaitsForThePayoutLoop(t *testing.T, executable string) {
@@ -103,11 +131,9 @@ func testLostDeviceLosesNoCoins(t *testing.T, executable string) {
 	cluster, w := startMockNetwork(t, executable)
 	pinnedKeys := w.generateKeys(t, "keys")
 	worker, backend := w.startServers(t, "-token-keys keys/private.json", map[string]int{"alice": 1000})
-	lost := w.newDevice(t, service{url: backend.url, login: "alice"}, pinnedKeys)
-	submitToken := func(recipient string, amount int) {
-		saved := requireValue(buyToken(t, lost, "1", recipient, amount))
-		requireSuccess(lost.startAttempt(t.Context(), &saved))
-		requireSuccess(lost.sendAttempt(t.Context(), requireValue(lost.obtainAuthorization(t.Context(), saved.attempt))))
+	lost := w.newTokenDevice(t, service{url: backend.url, login: "alice"}, pinnedKeys)
+	submitToken := func(recipient string, amount uint64) {
+		requireSuccess(sendToken(t, cluster, lost, requireValue(buyToken(t, lost, "1", recipient, amount))))
 	}
 	submitToken("paid", 1)
 	cluster.PublishRound()
@@ -130,7 +156,7 @@ func testLostDeviceLosesNoCoins(t *testing.T, executable string) {
 func testRefundsFollowThePaidChain(t *testing.T, executable string) {
 	cluster, w := startMockNetwork(t, executable)
 	worker, backend := w.startServers(t, "", map[string]int{"alice": 1, "bob": 1})
-	createAttempt := func() attempt { return encryptAttempt(cluster, instruction{}, tokenRequest{}) }
+	createAttempt := func() attempt { return encryptAttempt(cluster, protocol.Payload{}) }
 	abandoned, altered := createAttempt(), createAttempt()
 	altered.Submission[100] ^= 1
 	for range 2 {
@@ -218,35 +244,26 @@ func testInvalidTokensAreNotPaid(t *testing.T, executable string) {
 	cluster, w := startMockNetwork(t, executable)
 	pinnedKeys := w.generateKeys(t, "keys")
 	worker, backend := w.startServers(t, "-token-keys keys/private.json", map[string]int{"alice": 117, "bob": 1})
-	d := w.newDevice(t, service{url: backend.url, login: "alice"}, pinnedKeys)
+	d := w.newTokenDevice(t, service{url: backend.url, login: "alice"}, pinnedKeys)
 	genuine := requireValue(buyToken(t, d, "genuine", "carol", 10))
-	sendInstruction := func(payment instruction, request tokenRequest) error {
-		signed, err := d.obtainAuthorization(t.Context(), encryptAttempt(cluster, payment, request))
-		if err != nil {
-			return err
-		}
-		return d.sendAttempt(t.Context(), signed)
-	}
 	// The back end cannot see a payload, so a charge of one coin gets any of them authorized.
-	sendAltered := func(name string, alter func(*instruction)) {
-		saved := requireValue(buyToken(t, d, name, "mallory", 1))
-		alter(&saved.Instruction)
-		requireSuccess(sendInstruction(saved.Instruction, saved.TokenRequest))
+	sendAltered := func(name string, alter func(*token.Token)) {
+		purchased := requireValue(buyToken(t, d, name, "mallory", 1))
+		alter(&purchased.Token)
+		requireSuccess(sendToken(t, cluster, d, purchased))
 	}
-	repeatGenuine := func(p *instruction) { *p = genuine.Instruction }
-	requireSuccess(sendInstruction(genuine.Instruction, genuine.TokenRequest))
-	sendAltered("forged", func(p *instruction) { p.Token[0] ^= 1 })
-	sendAltered("higher denomination", func(p *instruction) { p.Amount = 100 })
-	sendAltered("no denomination", func(p *instruction) { p.Amount = 1000 })
-	sendAltered("copied", func(p *instruction) {
-		p.Amount, p.Serial, p.Token = 10, genuine.Instruction.Serial, genuine.Instruction.Token
-	})
+	repeatGenuine := func(p *token.Token) { *p = genuine.Token }
+	requireSuccess(sendToken(t, cluster, d, genuine))
+	sendAltered("forged", func(p *token.Token) { p.Authenticator[0] ^= 1 })
+	sendAltered("higher denomination", func(p *token.Token) { p.Amount = 100 })
+	sendAltered("no denomination", func(p *token.Token) { p.Amount = 1000 })
+	sendAltered("copied", func(p *token.Token) { p.Amount, p.Serial, p.Authenticator = 10, genuine.Serial, genuine.Authenticator })
 	sendAltered("repeated in its round", repeatGenuine)
-	expectErrorText(t, sendInstruction(genuine.Instruction, genuine.TokenRequest), "previous submission is pending")
-	expectErrorText(t, sendInstruction(genuine.Instruction, tokenRequest{}), "no token was issued")
+	expectErrorText(t, sendToken(t, cluster, d, genuine), "is pending")
+	expectErrorText(t, sendToken(t, cluster, d, token.PurchasedToken{Token: genuine.Token}), "no token was issued")
 	cluster.PublishRound()
 	worker.WaitForMatch("round 1: 6 inputs, 6 authorized, 1 paid, 4 forged, 1 repeated")
-	expectErrorText(t, sendInstruction(genuine.Instruction, genuine.TokenRequest), "previous submission is published")
+	expectErrorText(t, sendToken(t, cluster, d, genuine), "is published")
 
 	worker.killProgram()
 	w.startProcess(t, "payout -data ledger").WaitForMatch("-token-keys must be given in every run")
@@ -263,14 +280,16 @@ func testInvalidTokensAreNotPaid(t *testing.T, executable string) {
 
 	_, err := buyToken(t, d, "overdraft", "erin", 10)
 	expectErrorText(t, err, "insufficient funds")
-	other := w.newDevice(t, service{url: backend.url, login: "bob"}, w.generateKeys(t, "other"))
+	other := w.newTokenDevice(t, service{url: backend.url, login: "bob"}, w.generateKeys(t, "other"))
 	_, err = buyToken(t, other, "tagged", "erin", 1)
 	expectErrorText(t, err, "nothing was debited")
-	// Without PinnedKey, the back end answers under its own key, as a malicious one would.
-	_, err = other.pinnedKeys.obtainToken(1, []byte("tagged"), other.seed.deriveBlind(instruction{}), func(request tokenRequest) (response tokenResponse, err error) {
-		err = other.backend.postJSON(t.Context(), "/token", tokenOrder{tokenRequest: request}, &response)
-		return response, err
-	})
+	// With the ID of its own keys in the request, the back end answers under them, as a malicious one would.
+	callBackend := other.CallBackend
+	other.CallBackend = func(ctx context.Context, request token.Request) (token.Response, error) {
+		request.EpochID = pinnedKeys.ListEpochs()[0].ID
+		return callBackend(ctx, request)
+	}
+	_, err = buyToken(t, other, "tagged", "erin", 1)
 	expectErrorText(t, err, "did not use the pinned key")
 }
 

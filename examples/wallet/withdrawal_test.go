@@ -1,12 +1,12 @@
 package main
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
-	"reflect"
 	"testing"
 
 	"petrel.example/petrel/client/payout/sqlstore"
@@ -19,11 +19,12 @@ func testRecoveryOutlastsLostSubmission(t *testing.T, executable string) {
 	cluster, w := startMockNetwork(t, executable, apitest.WithOpenRound(2))
 	pinnedKeys := w.generateKeys(t, "keys")
 	_, backend := w.startServers(t, "-token-keys keys/private.json", map[string]int{"alice": 100})
-	lost := w.newDevice(t, service{url: backend.url, login: "alice"}, pinnedKeys)
-	saved := requireValue(buyToken(t, lost, "1", "carol", 100))
-	requireSuccess(requestAuthorization(t, backend, "alice", encryptAttempt(cluster, saved.Instruction, saved.TokenRequest)))
+	lost := w.newTokenDevice(t, service{url: backend.url, login: "alice"}, pinnedKeys)
+	requireValue(authorizeToken(t, cluster, lost, requireValue(buyToken(t, lost, "1", "carol", 100))))
 	recovery := w.startProcess(t, "recover -seed seed -data new-phone -token-keys keys/public.json -token alice -backend "+backend.url)
-	recovery.WaitUntil("a request for the outcome", backend.hasOutcomeRequest.Load)
+	recovery.WaitForOutput("1 unfinished withdrawals")
+	requestCount := backend.requestCount.Load()
+	recovery.WaitUntil("a request for the outcome", func() bool { return backend.requestCount.Load() > requestCount })
 	cluster.PublishRound()
 	cluster.PublishRound()
 	recovery.WaitForOutput("receipt for")
@@ -32,25 +33,28 @@ func testRecoveryOutlastsLostSubmission(t *testing.T, executable string) {
 	w.expectCounters(t, "balance/", map[string]int{"balance/carol": 100})
 }
 
+// The worker starts with other keys than the back end, before the first sale.
 func testNoUnpayableTokenIsSold(t *testing.T, executable string) {
-	_, w := startMockNetwork(t, executable)
+	cluster, w := startMockNetwork(t, executable)
 	pinnedKeys := w.generateKeys(t, "keys")
 	w.generateKeys(t, "staging")
-	_, backend := w.startServers(t, "-token-keys keys/private.json", map[string]int{"alice": 10, "savings": 10})
-	if text := w.startProcess(t, "payout -data ledger -token-keys staging/private.json").WaitForMatch("other token keys|following"); text == "following" {
-		t.Error("the worker started with other token keys than the back end")
+	w.writeFile("deposits.json", []byte(`{"alice": 10, "savings": 10}`))
+	backend := w.startServer(t, "backend -data ledger -deposits deposits.json -token-keys keys/private.json")
+	mistaken := w.startServer(t, "payout -data ledger -token-keys staging/private.json")
+	d := w.newTokenDevice(t, service{url: backend.url, login: "alice"}, pinnedKeys)
+	requireSuccess(sendToken(t, cluster, d, requireValue(buyToken(t, d, "1", "carol", 10))))
+	savings := w.newDevice(t, service{url: backend.url, login: "savings"}).newTokenDevice(pinnedKeys, d.Seed)
+	if _, err := buyToken(t, savings, "1", "carol", 10); !errors.Is(err, sqlstore.ErrOtherAccount) {
+		t.Errorf("error %v, expected ErrOtherAccount", err)
 	}
-	d := w.newDevice(t, service{url: backend.url, login: "alice"}, pinnedKeys)
-	requireValue(buyToken(t, d, "1", "carol", 10))
-	d.backend.login = "savings"
-	_, err := buyToken(t, d, "1", "carol", 10)
-	expectErrorText(t, err, "pass another -id")
-	requireValue(buyToken(t, d, "2", "carol", 1))
+	requireValue(buyToken(t, savings, "2", "carol", 1))
 	w.expectCounters(t, "spent/", map[string]int{formatAccountKey("alice"): 10, formatAccountKey("savings"): 1})
-	w.readLedger(t, func(tx *transaction) { requireValue(tx.Exec("DELETE FROM records WHERE key = 'token-keys'")) })
-	if text := w.startProcess(t, "payout -data ledger -token-keys staging/private.json").WaitForMatch("has issued tokens|following"); text == "following" {
+	cluster.PublishRound()
+	mistaken.WaitForExit(1)
+	if text := w.startProcess(t, mistaken.arguments).WaitForMatch("has sold tokens|following"); text == "following" {
 		t.Error("the worker started with other keys than those of the issued tokens")
 	}
+	w.startProcess(t, "payout -data ledger -token-keys keys/private.json").WaitForOutput("1 paid, 0 forged")
 }
 
 func testDeviceWithoutStorageIsNotDebitedAgain(t *testing.T, executable string) {
@@ -106,9 +110,8 @@ func testRecoveryOfTwoAmounts(t *testing.T, executable string) {
 	cluster, w := startMockNetwork(t, executable)
 	pinnedKeys := w.generateKeys(t, "keys")
 	_, backend := w.startServers(t, "-token-keys keys/private.json", map[string]int{"alice": 110})
-	lost := w.newDevice(t, service{url: backend.url, login: "alice"}, pinnedKeys)
-	for _, amount := range []int{10, 100} {
-		lost.db = openTestDatabase(t, t.TempDir())
+	lost := w.newTokenDevice(t, service{url: backend.url, login: "alice"}, pinnedKeys)
+	for _, amount := range []uint64{10, 100} {
 		requireValue(buyToken(t, lost, "1", "carol", amount))
 	}
 	recovery := w.startProcess(t, "recover -seed seed -data new-phone -token-keys keys/public.json -token alice -backend "+backend.url)
@@ -123,7 +126,7 @@ func testInterruptedKeygenIsCompleted(t *testing.T, executable string) {
 	expected := w.generateKeys(t, "keys")
 	w.startProcess(t, "keygen -data keys").WaitForExit(1)
 	requireSuccess(os.Remove(filepath.Join(w.directory, "keys", "public.json")))
-	if actual := w.generateKeys(t, "keys"); !reflect.DeepEqual(actual, expected) {
+	if actual := w.generateKeys(t, "keys"); !bytes.Equal(actual.EncodePublicKeys(), expected.EncodePublicKeys()) {
 		t.Errorf("public keys %v, expected %v", actual, expected)
 	}
 }
