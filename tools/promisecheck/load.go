@@ -28,7 +28,7 @@ func (r *recorder) sendLabel(label int) error {
 	// A label near min_round_size has none, so that its size is exact, and takes a quarter of the round.
 	cutoff, duration := r.network.getCutoff(label), r.network.getRoundDuration()
 	count := r.submissionCounts[(label-r.firstLabel)%len(r.submissionCounts)]
-	lateCount, overrun, sendInterval := max(10, count/200), r.overrun, time.Second/time.Duration(r.rate)
+	lateCount, overrun, sendInterval := max(10, count/200), r.overrun, r.getSendInterval(count)
 	if count <= 2*r.network.MinRoundSize {
 		lateCount, overrun, sendInterval = 0, 0, duration/4/time.Duration(count)
 	}

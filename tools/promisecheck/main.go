@@ -33,10 +33,15 @@ const (
 type options struct {
 	petrelPath, networkPath, issuerKeyPath, logPath, faultsPath string
 	// entries has the HOST:PORT of the API of each worker, by operator.
-	entries                          map[int][]string
-	roundCount, rate, verifyInterval int
-	submissionCounts                 []int
-	overrun, catchUpTimeout          time.Duration
+	entries                           map[int][]string
+	roundCount, rate, verifyInterval  int
+	submissionCounts                  []int
+	overrun, maxBurst, catchUpTimeout time.Duration
+}
+
+// getSendInterval returns the time between two submissions of a burst of count.
+func (o options) getSendInterval(count int) time.Duration {
+	return min(time.Second/time.Duration(o.rate), o.maxBurst/time.Duration(count))
 }
 
 // recorder fills a record from a running network.
@@ -76,6 +81,7 @@ func main() {
 		return json.Unmarshal([]byte("["+text+"]"), &o.submissionCounts)
 	})
 	flag.IntVar(&o.rate, "rate", 3000, "submissions a second in a burst")
+	flag.DurationVar(&o.maxBurst, "max-burst", time.Hour, "the longest burst; a larger label is sent faster than -rate")
 	flag.DurationVar(&o.overrun, "overrun", time.Second, "time from the cutoff to the end of a burst")
 	flag.IntVar(&o.verifyInterval, "verify-every", 1, "run petrel verify on one round in this many")
 	flag.DurationVar(&o.catchUpTimeout, "catch-up-timeout", 10*time.Minute, "time after the last cutoff for all operators to serve all rounds")
@@ -89,8 +95,8 @@ func main() {
 }
 
 func runCheck(o options) (exitCode int, err error) {
-	if len(o.submissionCounts) == 0 || min(o.roundCount, slices.Min(o.submissionCounts), o.rate, o.verifyInterval) < 1 || flag.NArg() > 0 {
-		return 0, errors.New("expected only flags, and at least 1 for -rounds, -submissions, -rate and -verify-every")
+	if len(o.submissionCounts) == 0 || min(o.roundCount, slices.Min(o.submissionCounts), o.rate, o.verifyInterval) < 1 || o.maxBurst <= 0 || flag.NArg() > 0 {
+		return 0, errors.New("expected only flags, and at least 1 for -rounds, -submissions, -rate, -max-burst and -verify-every")
 	}
 	networkText, err := os.ReadFile(o.networkPath)
 	if err != nil {
@@ -108,7 +114,8 @@ func runCheck(o options) (exitCode int, err error) {
 		return 0, err
 	}
 	// A label is encrypted this long before its cutoff: the burst, a second, and 0.2 ms for each submission.
-	leadTime := max(time.Duration(slices.Max(o.submissionCounts))*(time.Second/time.Duration(o.rate)+200*time.Microsecond), n.getRoundDuration()/4) + time.Second
+	maxCount := slices.Max(o.submissionCounts)
+	leadTime := max(time.Duration(maxCount)*(o.getSendInterval(maxCount)+200*time.Microsecond), n.getRoundDuration()/4) + time.Second
 	firstLabel := max(int((time.Since(n.GenesisTime)+leadTime)/n.getRoundDuration()), 0) + 1
 	lastRound := firstLabel + o.roundCount + 1
 	r := &recorder{

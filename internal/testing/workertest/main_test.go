@@ -17,6 +17,7 @@ import (
 	"petrel.example/petrel/internal/operator"
 	"petrel.example/petrel/internal/operator/operatordir"
 	"petrel.example/petrel/internal/testing/clustertest"
+	"petrel.example/petrel/internal/tool/localcluster"
 	"petrel.example/petrel/protocol"
 )
 
@@ -90,16 +91,31 @@ func waitForStates(c *clustertest.Cluster, operator int, expected ...wire.Worker
 
 func fetchMetrics(c *clustertest.Cluster, index int) string {
 	c.T.Helper()
-	directory, err := operatordir.Open(c.GetOperatorDirectory(index))
+	return string(fetchAdminPage(c, localcluster.ProcessID{Operator: index}, "/metrics"))
+}
+
+func getAdminURL(c *clustertest.Cluster, id localcluster.ProcessID) string {
+	c.T.Helper()
+	if id.Worker > 0 {
+		directory, err := operatordir.OpenWorker(c.GetDirectory(id))
+		c.RequireSuccess(err)
+		return "http://" + directory.Config.AdminListen
+	}
+	directory, err := operatordir.Open(c.GetDirectory(id))
 	c.RequireSuccess(err)
 	url, err := operator.GetAdminURL(directory)
 	c.RequireSuccess(err)
-	response, err := http.Get(url + "/metrics")
+	return url
+}
+
+func fetchAdminPage(c *clustertest.Cluster, id localcluster.ProcessID, path string) []byte {
+	c.T.Helper()
+	response, err := http.Get(getAdminURL(c, id) + path)
 	c.RequireSuccess(err)
 	defer response.Body.Close()
-	text, err := io.ReadAll(response.Body)
+	body, err := io.ReadAll(response.Body)
 	c.RequireSuccess(err)
-	return string(text)
+	return body
 }
 
 // listSamples returns the value of each series of the metric name.

@@ -13,6 +13,8 @@ import (
 	"testing"
 	"time"
 
+	"petrel.example/petrel/internal/crypto/partition"
+	"petrel.example/petrel/internal/operator/operatordir"
 	"petrel.example/petrel/internal/testing/clustertest"
 	"petrel.example/petrel/internal/tool/localcluster"
 )
@@ -20,6 +22,13 @@ import (
 var (
 	soakDuration = flag.Duration("soak-duration", 0, "how long TestRandomFaultsBreakNoPromise runs; 0 skips it")
 	soakSeed     = flag.Uint64("soak-seed", 1, "selects its faults")
+)
+
+const (
+	// soakRetention keeps the transcripts within the small disks.
+	soakRetention = 5 * time.Minute
+	// largeLabelSize gives a round two ranges, even if a tenth of the label arrives after the cutoff.
+	largeLabelSize = 2 * partition.MinRangeRowCount * 9 / 8
 )
 
 // survivors are never damaged, so that they show whether memory stays level through many layouts.
@@ -80,9 +89,26 @@ func (s *soak) endFaults() {
 			}
 			return false
 		}
-		fmt.Fprintln(s.schedule, f.operator, f.startTime.Unix(), time.Now().Unix()+1)
+		s.recordFault(f.operator, f.startTime)
 		return true
 	})
+}
+
+// recordFault tells the checker that operator had a fault from startTime until now.
+func (s *soak) recordFault(operator int, startTime time.Time) {
+	fmt.Fprintln(s.schedule, operator, startTime.Unix(), time.Now().Unix()+1)
+}
+
+// saveProfiles logs the memory of the survivors, and writes their profiles and metrics to the artifact directory.
+func (s *soak) saveProfiles(minute int) {
+	pages := map[string]string{"heap.pprof": "/debug/pprof/heap", "goroutine.pprof": "/debug/pprof/goroutine", "metrics.txt": "/metrics"}
+	for _, id := range survivors {
+		s.T.Logf("minute %d: %s has %d KiB", minute, id, measureResidentKiB(s.Cluster, id))
+		for name, path := range pages {
+			outputPath := filepath.Join(s.T.ArtifactDir(), fmt.Sprintf("%s-%03d-%s", id, minute, name))
+			s.RequireSuccess(os.WriteFile(outputPath, fetchAdminPage(s.Cluster, id, path), 0o644))
+		}
+	}
 }
 
 func measureResidentKiB(c *clustertest.Cluster, id localcluster.ProcessID) int {
@@ -103,7 +129,11 @@ func TestRandomFaultsBreakNoPromise(t *testing.T) {
 		if !slices.Contains(survivors, id) {
 			s.victims = append(s.victims, newVictim(s.Cluster, id))
 		}
-		if id.Worker == 2 {
+		if id.Worker == 0 {
+			s.EditConfig(s.GetDirectory(id), func(config *operatordir.Config) {
+				config.Retention.Duration, config.ShouldPruneLastCopy = soakRetention, true
+			})
+		} else if id.Worker == 2 {
 			s.victims[len(s.victims)-1].useSmallDisk(1024)
 		}
 	}
@@ -123,10 +153,12 @@ func TestRandomFaultsBreakNoPromise(t *testing.T) {
 		"-petrel", clustertest.GetExecutable(t), "-network", s.GetNetworkPath(), "-issuer-key", s.GetIssuerKeyPath(),
 		"-entries", filepath.Join(s.Directory, localcluster.EntriesName), "-faults", s.schedule.Name(),
 		"-log", filepath.Join(t.ArtifactDir(), "requests.log.gz"), "-rounds", fmt.Sprint(roundCount),
-		"-submissions", "600,1500,300,2,800", "-rate", "150", "-verify-every", "5",
+		"-submissions", fmt.Sprint("600,1500,300,2,800,", largeLabelSize, ",600,1500,300,2,800"),
+		"-rate", "150", "-max-burst", "19s", "-verify-every", "5",
 	), filepath.Join(t.ArtifactDir(), "promisecheck.log"))
 
 	var peaks [4][2]int // For each quarter of the run, and each of survivors.
+	profileCount := 0
 	for startTime := time.Now(); time.Since(startTime) < *soakDuration || len(s.active) > 0; time.Sleep(200 * time.Millisecond) {
 		if checker.HasExited() {
 			break
@@ -139,10 +171,16 @@ func TestRandomFaultsBreakNoPromise(t *testing.T) {
 		for index, id := range survivors {
 			peaks[quarter][index] = max(peaks[quarter][index], measureResidentKiB(s.Cluster, id))
 		}
+		if minute := int(time.Since(startTime).Minutes()); minute >= profileCount {
+			s.saveProfiles(minute)
+			profileCount = minute + 1
+		}
 		if draw := s.random.IntN(600); draw < 12 && len(s.active) < 2 {
 			s.injectFault()
 		} else if draw == 12 && len(s.active) == 0 {
-			s.victims[s.random.IntN(len(s.victims))].takeSnapshot()
+			v, pauseTime := s.victims[s.random.IntN(len(s.victims))], time.Now()
+			v.takeSnapshot()
+			s.recordFault(v.id.Operator, pauseTime)
 		}
 	}
 	for index, id := range survivors {
