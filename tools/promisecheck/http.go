@@ -3,12 +3,14 @@ package main
 import (
 	"bytes"
 	"context"
+	"encoding/base64"
 	"encoding/json"
 	"fmt"
 	"io"
 	"math/rand/v2"
 	"net"
 	"net/http"
+	"slices"
 	"strconv"
 	"time"
 )
@@ -57,15 +59,46 @@ func (e *endpoint) roundTrip(method, path string, body []byte, timeout time.Dura
 	return e.sendRequest(method, e.url+path, body, timeout)
 }
 
-// postSubmission sends body to one of workers at random, or to the operator if it has none.
-func (e *endpoint) postSubmission(body []byte, workers []string) response {
-	url := e.url
+// postSubmissions sends bodies to one of workers at random, or to the operator if it has none.
+// It returns a response for each of bodies, as if that had been sent alone.
+func (e *endpoint) postSubmissions(bodies [][]byte, workers []string) []response {
+	url, path, body := e.url, "/v1/submissions", bodies[0]
+	if len(bodies) > 1 {
+		path, body = "/v1/submissions/batch", nil
+		for _, line := range bodies {
+			body = append(base64.StdEncoding.AppendEncode(body, line), '\n')
+		}
+	}
 	if len(workers) > 0 {
 		url = "http://" + workers[rand.N(len(workers))]
 	}
-	result := e.sendRequest(http.MethodPost, url+"/v1/submissions", body, requestTimeout)
+	result := e.sendRequest(http.MethodPost, url+path, body, requestTimeout)
 	result.isAtWorker = len(workers) > 0
-	return result
+	results := slices.Repeat([]response{result}, len(bodies))
+	var batch struct {
+		Results []struct{ Receipt, Problem json.RawMessage }
+	}
+	// A malformed batch response stays in each of results, and is then reported as an invalid receipt.
+	if len(bodies) == 1 || result.status != http.StatusOK || json.Unmarshal(result.body, &batch) != nil || len(batch.Results) != len(bodies) {
+		return results
+	}
+	for index, item := range batch.Results {
+		if results[index].body = item.Receipt; item.Problem != nil {
+			refusal := results[index].parseProblem(item.Problem)
+			results[index].status, results[index].hasRetryAfter = refusal.Status, refusal.RetryAfterSeconds >= 1
+		}
+	}
+	return results
+}
+
+// parseProblem sets the code of result from the body of a refusal.
+func (result *response) parseProblem(body []byte) problem {
+	refusal := problem{Code: "no_code"}
+	_ = json.Unmarshal(body, &refusal) // Errors of the HTTP layer are plain text.
+	if result.code = refusal.Code; refusal.Reason == "awaiting_submissions" {
+		result.code, result.awaiting = refusal.Reason, &refusal
+	}
+	return refusal
 }
 
 func (e *endpoint) sendRequest(method, url string, body []byte, timeout time.Duration) (result response) {
@@ -93,13 +126,9 @@ func (e *endpoint) sendRequest(method, url string, body []byte, timeout time.Dur
 	case reply.StatusCode == http.StatusOK:
 		result.status, result.code = http.StatusOK, "ok"
 	default:
-		refusal := problem{Code: "no_code"}
-		_ = json.Unmarshal(result.body, &refusal) // Errors of the HTTP layer are plain text.
+		result.parseProblem(result.body)
 		seconds, _ := strconv.Atoi(reply.Header.Get("Retry-After"))
-		result.status, result.code, result.hasRetryAfter = reply.StatusCode, refusal.Code, seconds >= 1
-		if refusal.Reason == "awaiting_submissions" {
-			result.code, result.awaiting = refusal.Reason, &refusal
-		}
+		result.status, result.hasRetryAfter = reply.StatusCode, seconds >= 1
 	}
 	return result
 }

@@ -19,6 +19,7 @@ import (
 
 const (
 	maxAttemptCount = 12
+	maxBatchCount   = 1024
 	hedgeDelay      = time.Second // After this long, the next operator is tried while the request stays open.
 )
 
@@ -36,6 +37,7 @@ func (r *recorder) sendLabel(label int) error {
 	if err != nil {
 		return err
 	}
+	requestSize := r.getRequestSize(count)
 	for index, s := range submissions {
 		offset := overrun + time.Duration(index-count)*sendInterval
 		isLate := index >= count
@@ -43,15 +45,19 @@ func (r *recorder) sendLabel(label int) error {
 			fraction := float64(index-count) / float64(lateCount)
 			offset = time.Duration(1.25 * fraction * fraction * float64(duration))
 		}
-		scheduleSend := func(kind string, offset time.Duration) {
-			r.scheduleTask(cutoff.Add(offset), func() { r.sendSubmission(kind, s, bodies[index]) })
+		scheduleSend := func(kind string, offset time.Duration, end int) {
+			r.scheduleTask(cutoff.Add(offset), func() { r.sendSubmissions(kind, submissions[index:end], bodies[index:end]) })
 		}
-		scheduleSend("original", offset)
+		if isLate {
+			scheduleSend("original", offset, index+1)
+		} else if index%requestSize == 0 {
+			scheduleSend("original", offset, min(index+requestSize, count))
+		}
 		if index%100 == 0 {
-			scheduleSend("concurrent-copy", offset)
-			scheduleSend("same-round-copy", offset+rand.N(max(-offset, 1)))
-			scheduleSend("next-round-copy", rand.N(duration))
-			scheduleSend("expired-copy", duration+rand.N(duration))
+			scheduleSend("concurrent-copy", offset, index+1)
+			scheduleSend("same-round-copy", offset+rand.N(max(-offset, 1)), index+1)
+			scheduleSend("next-round-copy", rand.N(duration), index+1)
+			scheduleSend("expired-copy", duration+rand.N(duration), index+1)
 		}
 		if index%100 == 0 || isLate {
 			// Lookups race with both publications, and some come long after them.
@@ -99,23 +105,26 @@ func (r *recorder) encryptPayloads(label, count int) (submissions []*submission,
 	return submissions, bodies, nil
 }
 
-// sendSubmission sends body to one operator after another until it has a receipt or a quorum has refused it as expired.
+// sendSubmissions sends bodies in one request to one operator after another, until an operator has given all receipts
+// or a quorum has refused the label as expired.
 // Two entries, which change with the label, get 80% of the first attempts and their share of the rest.
-func (r *recorder) sendSubmission(kind string, s *submission, body []byte) {
-	label, order := s.id.getLabel(), rand.Perm(len(r.endpoints))
+func (r *recorder) sendSubmissions(kind string, submissions []*submission, bodies [][]byte) {
+	label, order := submissions[0].id.getLabel(), rand.Perm(len(r.endpoints))
 	if rand.N(10) < 8 {
 		preferred := slices.Index(order, (label+rand.N(2))%len(order))
 		order[0], order[preferred] = order[preferred], order[0]
 	}
 	r.runLocked(func() {
-		if !s.isSent {
-			s.isSent = true
-			r.rounds[label].sentCount++
+		for _, s := range submissions {
+			if !s.isSent {
+				s.isSent = true
+				r.rounds[label].sentCount++
+			}
 		}
 	})
-	var hasReceipt atomic.Bool
+	var hasReceipts atomic.Bool
 	var expiredCount atomic.Int64
-	for attemptIndex := 0; attemptIndex < maxAttemptCount && !hasReceipt.Load() && int(expiredCount.Load()) < r.network.getQuorum(); attemptIndex++ {
+	for attemptIndex := 0; attemptIndex < maxAttemptCount && !hasReceipts.Load() && int(expiredCount.Load()) < r.network.getQuorum(); attemptIndex++ {
 		e, backoff := r.endpoints[order[attemptIndex%len(order)]], min(100*time.Millisecond<<attemptIndex, 8*time.Second)
 		select {
 		case e.submitSlots <- struct{}{}:
@@ -127,12 +136,17 @@ func (r *recorder) sendSubmission(kind string, s *submission, body []byte) {
 		hedge, endHedge := context.WithTimeout(context.Background(), hedgeDelay)
 		r.tasks.Go(func() {
 			defer endHedge()
-			result := e.postSubmission(body, r.entries[e.operator])
+			results, receiptCount := e.postSubmissions(bodies, r.entries[e.operator]), 0
 			<-e.submitSlots
-			r.logRequest(result, fmt.Sprintf("%s %d/%d", kind, label, s.index))
-			if r.recordAttempt(s, result) {
-				hasReceipt.Store(true)
-			} else if result.status == http.StatusGone {
+			for index, s := range submissions {
+				r.logRequest(results[index], fmt.Sprintf("%s %d/%d", kind, label, s.index))
+				if r.recordAttempt(s, results[index]) {
+					receiptCount++
+				}
+			}
+			if receiptCount == len(submissions) {
+				hasReceipts.Store(true)
+			} else if results[0].status == http.StatusGone {
 				expiredCount.Add(1)
 			}
 		})

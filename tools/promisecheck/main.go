@@ -44,6 +44,12 @@ func (o options) getSendInterval(count int) time.Duration {
 	return min(time.Second/time.Duration(o.rate), o.maxBurst/time.Duration(count))
 }
 
+// getRequestSize returns the number of submissions in each request of a burst of count.
+func (o options) getRequestSize(count int) int {
+	requestInterval, sendInterval := time.Second/time.Duration(o.rate), max(o.getSendInterval(count), 1)
+	return min(int((requestInterval+sendInterval-1)/sendInterval), maxBatchCount)
+}
+
 // recorder fills a record from a running network.
 type recorder struct {
 	options
@@ -81,7 +87,7 @@ func main() {
 		return json.Unmarshal([]byte("["+text+"]"), &o.submissionCounts)
 	})
 	flag.IntVar(&o.rate, "rate", 3000, "submissions a second in a burst")
-	flag.DurationVar(&o.maxBurst, "max-burst", time.Hour, "the longest burst; a larger label is sent faster than -rate")
+	flag.DurationVar(&o.maxBurst, "max-burst", time.Hour, "the longest burst; a larger label is sent in batch requests, of which -rate go out a second")
 	flag.DurationVar(&o.overrun, "overrun", time.Second, "time from the cutoff to the end of a burst")
 	flag.IntVar(&o.verifyInterval, "verify-every", 1, "run petrel verify on one round in this many")
 	flag.DurationVar(&o.catchUpTimeout, "catch-up-timeout", 10*time.Minute, "time after the last cutoff for all operators to serve all rounds")

@@ -68,9 +68,11 @@ type attempt struct {
 
 // problem is the body of a refusal.
 type problem struct {
-	Code, Reason    string
-	SubmissionCount int `json:"submission_count"`
-	MinRoundSize    int `json:"min_round_size"`
+	Code, Reason      string
+	Status            int
+	RetryAfterSeconds int `json:"retry_after_seconds"`
+	SubmissionCount   int `json:"submission_count"`
+	MinRoundSize      int `json:"min_round_size"`
 }
 
 // probe is one GET of /readyz.

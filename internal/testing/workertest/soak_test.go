@@ -27,8 +27,8 @@ var (
 const (
 	// soakRetention keeps the transcripts within the small disks.
 	soakRetention = 5 * time.Minute
-	// largeLabelSize gives a round two ranges, even if a tenth of the label arrives after the cutoff.
-	largeLabelSize = 2 * partition.MinRangeRowCount * 9 / 8
+	// largeLabelSize gives a round two ranges, even if a fifth of the label arrives after the cutoff.
+	largeLabelSize = 2 * partition.MinRangeRowCount * 5 / 4
 )
 
 // survivors are never damaged, so that they show whether memory stays level through many layouts.
