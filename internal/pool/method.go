@@ -24,6 +24,10 @@ type Method[Request, Response any] string
 // Empty is a request or response without content.
 type Empty struct{}
 
+// Secret is a response that its handler gives away, and that the caller must wipe. A network link wipes
+// the handler's copy once it is sent, and passes it through no codec.
+type Secret []byte
+
 // Call runs m on member.
 func (m Method[Request, Response]) Call(ctx context.Context, member Member, request Request) (response Response, err error) {
 	err = member.Invoke(ctx, string(m), request, &response)

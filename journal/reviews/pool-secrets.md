@@ -10,7 +10,7 @@ No operator shuffles without its own input set in that range, so that design is 
 |---|---|---|
 | A prepared share that no job took was never wiped, and stayed in the heap until its round ended. Its list is unverified, so it can decrypt any row. Each dropped last list added one, and large rounds now prepare every slice. No peer could read it. | Run: `TestUnusedPreparedShareIsDiscarded` failed for a dropped list and for an ended layout. | Fixed |
 | A worker sees only its own backlog. A predecessor that gives one worker its whole range, and starves another, keeps the first one's verification and precomputation at one thread on idle cores. | Run with two workers: the limit was 1 of 4 after 5 s without output. The cost to a round was not measured. | Open. It ends when the source is replaced. Counting the shuffle's running loops would fix it, but changes what [was tuned on real machines](../slow-workers.md). |
-| The coordinator no longer wipes the copy of the key share that it sends to a remote worker, and makes one for each task. | Read. The codec's buffers were never wiped, and the manual says that a memory dump can hold a share. | Open |
+| The coordinator no longer wipes the copy of the key share that it sends to a remote worker, and makes one for each task. | Read. The codec's buffers were never wiped, and the manual says that a memory dump can hold a share. | Fixed: it travels as a `pool.Secret`, which bypasses the codec, and is wiped with the stream's buffer once sent. `TestSecretResponseIsWipedAtItsSender`. The buffers of `crypto/tls` are out of reach: the worker's keeps the plaintext until later records overwrite it. Encrypting the share to a key of the task would cover those, but the standard library's key schedules cannot be wiped either, so it was not built. |
 
 ## What held
 

@@ -243,3 +243,31 @@ func BenchmarkCall(b *testing.B) {
 		benchmarkCalls(b, link, 100)
 	})
 }
+
+func TestSecretResponseIsWipedAtItsSender(t *testing.T) {
+	const secretMethod pool.Method[pool.Empty, pool.Secret] = "secret"
+	dialer, acceptor := connectLinks(t)
+	expected := []byte(rand.Text())
+	sent := pool.Secret(slices.Clone(expected))
+	secretMethod.Handle(acceptor.mux, func(context.Context, pool.Empty) (pool.Secret, error) { return sent, nil })
+	if m, _ := encodeMessage(sent); bytes.Contains(m.segments[0], expected) {
+		t.Error("the secret has passed through the codec, whose buffers are never wiped")
+	}
+	if received, err := secretMethod.Call(t.Context(), dialer, pool.Empty{}); err != nil || !bytes.Equal(received, expected) {
+		t.Fatalf("received %q with error %v, expected %q", received, err, expected)
+	}
+	// The call's entry in handlers is deleted last.
+	for isServing := true; isServing; runtime.Gosched() {
+		isServing = false
+		acceptor.handlers.Range(func(_, _ any) bool { isServing = true; return false })
+	}
+	if len(bytes.Trim(sent, "\x00")) > 0 {
+		t.Errorf("the handler's copy is %q, expected zeros", sent)
+	}
+	s := acceptor.streams[0]
+	s.writeFrames(func() {
+		if bytes.Contains(s.writer.AvailableBuffer()[:s.writer.Available()], expected) {
+			t.Error("the stream's buffer still holds the secret")
+		}
+	})
+}

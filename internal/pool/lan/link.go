@@ -142,6 +142,8 @@ func (l *Link) serveRequest(ctx context.Context, id messageID, request *message)
 		defer clear(request.segments[0])
 		return request.decode(pointer)
 	})
+	secret, _ := value.(pool.Secret)
+	defer clear(secret)
 	if l.lifetime.Err() != nil {
 		return // The caller learns the cause from the closed connection, not from a cancelled handler.
 	}

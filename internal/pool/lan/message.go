@@ -7,6 +7,8 @@ import (
 	"slices"
 
 	"github.com/fxamacker/cbor/v2"
+
+	"petrel.example/petrel/internal/pool"
 )
 
 const (
@@ -39,7 +41,7 @@ type message struct {
 	segments [][]byte
 }
 
-// encodeMessage returns a message that shares the large byte slices of value.
+// encodeMessage returns a message that shares the large or secret byte slices of value.
 func encodeMessage(value any) (*message, error) {
 	m := &message{segments: [][]byte{nil}}
 	if value != nil {
@@ -56,7 +58,7 @@ func encodeMessage(value any) (*message, error) {
 	return m, err
 }
 
-// detachSlices moves the large byte slices of value, which is a shallow copy, to the segments of m.
+// detachSlices moves the large or secret byte slices of value, which is a shallow copy, to the segments of m.
 func (m *message) detachSlices(value reflect.Value, path []int) {
 	kind := value.Kind()
 	if (kind != reflect.Struct && kind != reflect.Slice) || !value.CanSet() || hasOwnEncoding(value) {
@@ -72,7 +74,7 @@ func (m *message) detachSlices(value reflect.Value, path []int) {
 	}
 	switch value.Type().Elem().Kind() {
 	case reflect.Uint8:
-		if value.Len() >= minAttachmentSize {
+		if value.Len() >= minAttachmentSize || value.Type() == reflect.TypeFor[pool.Secret]() && value.Len() > 0 {
 			m.segments, m.Paths = append(m.segments, value.Bytes()), append(m.Paths, slices.Clone(path))
 			value.SetZero()
 		}

@@ -49,6 +49,8 @@ func newStream(connection *Connection) *stream {
 func (s *stream) writeFrames(write func()) error {
 	s.writeLock <- struct{}{}
 	defer func() { <-s.writeLock }()
+	// The buffer is empty here. It is wiped after use, because a frame may hold a pool.Secret.
+	defer clear(s.writer.AvailableBuffer()[:s.writer.Available()])
 	write()
 	if err := s.writer.Flush(); err != nil {
 		return err

@@ -28,7 +28,7 @@ type keyResponse struct {
 // The request of each is a round.
 const (
 	keyMethod      pool.Method[uint64, keyResponse] = "mixer.key"
-	keyShareMethod pool.Method[uint64, []byte]      = "mixer.key-share"
+	keyShareMethod pool.Method[uint64, pool.Secret] = "mixer.key-share"
 )
 
 func (m *Mixer) serveKeys(layout *pool.Layout) {
@@ -39,7 +39,7 @@ func (m *Mixer) serveKeys(layout *pool.Layout) {
 		}
 		return keyResponse{key.ID, key.Joint}, nil
 	})
-	keyShareMethod.Handle(layout.Mux, func(_ context.Context, round uint64) ([]byte, error) {
+	keyShareMethod.Handle(layout.Mux, func(_ context.Context, round uint64) (pool.Secret, error) {
 		return m.Keyring.EncodeShare(round)
 	})
 }
