@@ -116,7 +116,11 @@ The pool was ahead in five of the six pairs, and by 30% in the median. Both use 
 
 The self-test has since got more rows. `TestOneMachineAcceptsRoundsAsLargeAsAnEqualPool` runs both variants side by side, and requires the single process to reach 0.9 of the pool.
 Its first run gave 641,107 and 639,604 rows. Its second, on saturated cores, **failed** its upper bound of 1.25, with 920,753 and 683,698: each figure is the luckiest sample.
-The bounds are unchanged, but the test now needs `-idle-cores`. Every run has the deterministic scenario "one large machine mixes 6,000,000 rows like an equal pool", which takes 44.5 s with nine shuffles. Admission and withdrawal use only that measured time and the memory. The number of workers still divides the rows for each link, which only shortens waits.
+The test then needed a flag for idle cores, which no script passed. On two idle cores it still failed, with 521,966 against 1,059,135 rows: self-tests begin with the first quorum, so the
+three operators ran theirs at the same moments. The test now restarts two operators in turn, and has no flag. Its ratio was 1.10 and 1.25 on two idle cores, and 1.18 twice beside loops of the idle scheduling class, which CI has.
+Beside two loops of normal priority it had not passed after 75 s. A first attempt, with one operator of each network, passed with no self-test at all, so the test now requires a measured figure.
+
+Every run also has the deterministic scenario "one large machine mixes 6,000,000 rows like an equal pool", which takes 44.5 s with nine shuffles. Admission and withdrawal use only that measured time and the memory. The number of workers still divides the rows for each link, which only shortens waits.
 
 After a loss, the kept self-test was scaled by the number of workers. A pool of 32 and 2 cores that lost the larger worker would have claimed 17 cores for up to 30 minutes. It is now scaled by the cores.
 

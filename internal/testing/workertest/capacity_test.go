@@ -2,11 +2,13 @@ package workertest
 
 import (
 	"errors"
-	"flag"
 	"fmt"
 	"testing"
+	"time"
 
+	"petrel.example/petrel/client/wire"
 	"petrel.example/petrel/internal/testing/clustertest"
+	"petrel.example/petrel/protocol"
 )
 
 // The limits are small, so that memory and not the speed of a busy machine decides each capacity.
@@ -26,39 +28,86 @@ func TestCapacityFollowsTheMemoryOfAllMachines(t *testing.T) {
 	c.WaitForWorkers(c.ListWorkers()...)
 	const workerCapacity, coordinatorCapacity = 400 << 20 / 4 / 2400, 75 << 20 / 4 / 600
 	for operator, expected := range map[int]float64{1: workerCapacity, 2: workerCapacity, 3: coordinatorCapacity} {
-		c.WaitUntil(func() error {
-			if actual := listSamples(fetchMetrics(c, operator), "petrel_round_capacity_submissions")[0]; actual != expected {
-				return fmt.Errorf("operator %d has the capacity %v, expected %v", operator, actual, expected)
-			}
-			return nil
-		})
+		waitForCapacity(c, operator, expected)
 	}
 }
 
-var hasIdleCores = flag.Bool("idle-cores", false, "runs the tests that compare speeds, and so need a machine without other load")
+func fetchCapacity(c *clustertest.Cluster, operator int) float64 {
+	return listSamples(fetchMetrics(c, operator), "petrel_round_capacity_submissions")[0]
+}
 
-// Each self-test keeps its fastest sample, so both capacities only grow.
-func TestOneMachineAcceptsRoundsAsLargeAsAnEqualPool(t *testing.T) {
-	if !*hasIdleCores {
-		t.Skip("needs -idle-cores")
+func waitForCapacity(c *clustertest.Cluster, operator int, expected float64) {
+	c.T.Helper()
+	c.WaitUntil(func() error {
+		if actual := fetchCapacity(c, operator); actual != expected {
+			return fmt.Errorf("operator %d has the capacity %v, expected %v", operator, actual, expected)
+		}
+		return nil
+	})
+}
+
+// Operators with two workers of 25 MiB each report a capacity. Two labels then offer one round twice as much.
+func TestOperatorsEnforceTheCapacityThatTheyReport(t *testing.T) {
+	t.Parallel()
+	const capacity, requestSize = 2 * (25 << 20 / 4 / 2400), 200
+	parameters := clustertest.NewParameters()
+	parameters.RoundDuration = time.Hour
+	parameters.GenesisTime = time.Now().Add(-parameters.RoundDuration)
+	c := clustertest.NewCluster(t, 3, parameters, 2)
+	for _, worker := range c.ListWorkers() {
+		c.RequireSuccess(c.StartWorker(worker, "GOMAXPROCS=1", "GOMEMLIMIT=25MiB"))
 	}
-	single := clustertest.NewCluster(t, 3, clustertest.NewParameters())
-	single.StartOperators(1, 2, 3)
-	pools := clustertest.NewCluster(t, 3, clustertest.NewParameters(), 2)
+	c.StartOperators(1, 2, 3)
+	c.WaitForWorkers(c.ListWorkers()...)
+	c.WaitForRound(1, 1)
+	waitForCapacity(c, 1, capacity)
+	wallet, receiptCount := newWorkerClient(c), 0
+	for request := range 2 * capacity / requestSize {
+		submissions, err := c.Client.Encrypt(uint64(1+request%2), createPayloads(requestSize), c.IssuerKey)
+		c.RequireSuccess(err)
+		// A busy machine can have other refusals, which pass.
+		c.WaitUntil(func() error {
+			results, err := wallet.GetOperator(1).SubmitBatch(c.NewContext(), submissions)
+			count := 0
+			for _, result := range results {
+				if result.Problem == nil {
+					count++
+				} else if result.Problem.Reason != wire.ReasonMemory {
+					return result.Problem
+				}
+			}
+			receiptCount += count
+			return err
+		})
+	}
+	if receiptCount != capacity {
+		t.Errorf("%d receipts, expected the capacity of %d", receiptCount, capacity)
+	}
+}
+
+// Each self-test keeps its fastest sample, so both capacities only grow. The test compares speeds, so it is not parallel.
+func TestOneMachineAcceptsRoundsAsLargeAsAnEqualPool(t *testing.T) {
+	single := clustertest.NewCluster(t, 3, protocol.NewDefaultParameters())
+	pools := clustertest.NewCluster(t, 3, protocol.NewDefaultParameters(), 2)
 	for _, worker := range pools.ListWorkers() {
 		pools.RequireSuccess(pools.StartWorker(worker, "GOMAXPROCS=1"))
 	}
-	pools.StartOperators(1, 2, 3)
-	pools.WaitForWorkers(pools.ListWorkers()...)
-	// That leaves time for the first series of self-tests, and for one more.
-	pools.WaitForRound(1, pools.Client.GetOpenRound()+4)
-	getCapacity := func(c *clustertest.Cluster) float64 {
-		return listSamples(fetchMetrics(c, 1), "petrel_round_capacity_submissions")[0]
+	for _, c := range []*clustertest.Cluster{single, pools} {
+		c.StartOperators(1, 2, 3)
+		// Operators that become ready together run their self-tests together, and so on shared cores.
+		// The speed of two counts. After a restart, each has the cores to itself for its first series.
+		for operator := 1; operator <= 2; operator++ {
+			c.KillOperators(operator)
+			c.StartOperators(operator)
+			c.WaitForWorkers(c.ListWorkers(operator)...)
+			time.Sleep(3500 * time.Millisecond)
+		}
 	}
 	single.WaitUntil(func() error {
-		singleCapacity, poolCapacity := getCapacity(single), getCapacity(pools)
+		singleCapacity, poolCapacity := fetchCapacity(single, 1), fetchCapacity(pools, 1)
 		summary := fmt.Sprintf("one process with two cores accepts %.0f rows, and two workers with one each %.0f", singleCapacity, poolCapacity)
-		if ratio := singleCapacity / poolCapacity; ratio < 0.9 || ratio > 1.25 {
+		isMeasured := max(singleCapacity, poolCapacity) < protocol.MaxRoundSizeLimit
+		if ratio := singleCapacity / poolCapacity; !isMeasured || ratio < 0.9 || ratio > 1.25 {
 			return errors.New(summary)
 		}
 		t.Log(summary)

@@ -32,7 +32,7 @@ func (c *byteCounter) Write(data []byte) (int, error) {
 // meterCoordinatorAPI puts a relay between the workers of operator 1 and their coordinator_api,
 // whose bytes the coordinator's LAN metrics do not include.
 func meterCoordinatorAPI(c *clustertest.Cluster, counter *byteCounter) {
-	address := startRelay(c, strings.TrimPrefix(c.FormatURL(1, ""), "http://"), counter)
+	address := startRelay(c, strings.TrimPrefix(c.FormatURL(1, ""), "http://"), relayPath{observer: counter}, relayPath{observer: counter})
 	for _, worker := range c.ListWorkers(1) {
 		editWorkerConfig(c, worker, func(config *operatordir.WorkerConfig) { config.CoordinatorAPI = "http://" + address })
 	}
@@ -67,7 +67,10 @@ func TestWorkersServeTranscriptsAndOutputs(t *testing.T) {
 	}
 	var apiBytes byteCounter
 	payloads := createPayloads(2*partition.MinRangeRowCount + 7)
-	c := startEditedRound(t, payloads, func(c *clustertest.Cluster) { meterCoordinatorAPI(c, &apiBytes) }, 2, 0, 0)
+	c := startCustomRound(t, [][]protocol.Payload{payloads}, func(c *clustertest.Cluster) {
+		meterCoordinatorAPI(c, &apiBytes)
+		startProcesses(c)
+	}, 2, 0, 0)
 	entries, err := c.ListEntries()
 	c.RequireSuccess(err)
 	workerURL := "http://" + entries[1][1]

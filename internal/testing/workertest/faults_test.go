@@ -3,9 +3,7 @@ package workertest
 import (
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
-	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -19,30 +17,6 @@ import (
 	"petrel.example/petrel/internal/testing/clustertest"
 	"petrel.example/petrel/internal/tool/localcluster"
 )
-
-// startRelay returns an address whose connections lead to target. All their bytes are first written to observer.
-func startRelay(c *clustertest.Cluster, target string, observer io.Writer) (address string) {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	c.RequireSuccess(err)
-	c.T.Cleanup(func() { listener.Close() })
-	copyBytes := func(destination, source net.Conn) {
-		io.Copy(destination, io.TeeReader(source, observer))
-		observer.Write(nil) // The end of a connection waits like its bytes.
-		destination.Close()
-	}
-	go func() {
-		for accepted, err := listener.Accept(); err == nil; accepted, err = listener.Accept() {
-			dialled, err := net.Dial("tcp", target)
-			if err != nil {
-				accepted.Close()
-				continue
-			}
-			go copyBytes(accepted, dialled)
-			go copyBytes(dialled, accepted)
-		}
-	}()
-	return listener.Addr().String()
-}
 
 func editWorkerConfig(c *clustertest.Cluster, id localcluster.ProcessID, edit func(*operatordir.WorkerConfig)) {
 	directory, err := operatordir.OpenWorker(c.GetDirectory(id))
@@ -68,7 +42,7 @@ func newVictim(c *clustertest.Cluster, id localcluster.ProcessID) *victim {
 	v := &victim{Cluster: c, id: id, snapshotPath: filepath.Join(c.T.TempDir(), "snapshot")}
 	if id.Worker > 0 {
 		editWorkerConfig(c, id, func(config *operatordir.WorkerConfig) {
-			config.Coordinator = startRelay(c, config.Coordinator, v)
+			config.Coordinator = startRelay(c, config.Coordinator, relayPath{observer: v}, relayPath{observer: v})
 		})
 	}
 	return v

@@ -33,11 +33,17 @@ func startIntakeCluster(t *testing.T, workerCounts ...int) *intakeCluster {
 	parameters.RoundDuration = 20 * time.Second
 	c := &intakeCluster{Cluster: clustertest.NewCluster(t, 3, parameters, workerCounts...)}
 	startProcesses(c.Cluster)
+	c.wallet = newWorkerClient(c.Cluster)
+	return c
+}
+
+// newWorkerClient returns a client that sends submissions to the workers.
+func newWorkerClient(c *clustertest.Cluster) *client.Client {
 	entries, err := c.ListEntries()
 	c.RequireSuccess(err)
-	c.wallet = client.New(c.Network, client.Options{Transport: loadgen.Entries(entries).NewTransport(c.Network), RetryTimeout: clustertest.Timeout})
-	t.Cleanup(c.wallet.Close)
-	return c
+	wallet := client.New(c.Network, client.Options{Transport: loadgen.Entries(entries).NewTransport(c.Network), RetryTimeout: clustertest.Timeout})
+	c.T.Cleanup(wallet.Close)
+	return wallet
 }
 
 // submitRequests gets receipts for requestCount requests of requestSize, one after another and from the operators in turn.

@@ -16,29 +16,41 @@ import (
 	"petrel.example/petrel/protocol"
 )
 
-// startRound returns a running cluster whose round 1 has receipts for all of payloads. Like the
-// demo, it starts again with longer rounds if the machine has become slower since it was measured.
+// startRound returns a running cluster, at the cutoff of a round 1 that has receipts for all of payloads.
 func startRound(t *testing.T, payloads []protocol.Payload, workerCounts ...int) *clustertest.Cluster {
-	return startEditedRound(t, payloads, func(*clustertest.Cluster) {}, workerCounts...)
+	return startCustomRound(t, [][]protocol.Payload{payloads}, startProcesses, workerCounts...)
 }
 
-// startEditedRound is startRound, and calls edit before any process starts.
-func startEditedRound(
-	t *testing.T, payloads []protocol.Payload, edit func(*clustertest.Cluster), workerCounts ...int,
+// startCustomRound is startRound for round len(labels), with labels[0] as the payloads of label 1, and so on. The larger
+// of two labels is full. It calls start in place of startProcesses. Like the demo, it starts again with
+// longer rounds if the machine has become slower since it was measured.
+func startCustomRound(
+	t *testing.T, labels [][]protocol.Payload, start func(*clustertest.Cluster), workerCounts ...int,
 ) *clustertest.Cluster {
+	clustertest.SkipUnlessSampled(t)
 	clustertest.GetExecutable(t)
-	parameters := protocol.NewDefaultParameters()
-	duration, err := demo.ChooseRoundDuration(len(payloads), len(workerCounts))
+	parameters, round := protocol.NewDefaultParameters(), uint64(len(labels))
+	duration, err := demo.ChooseRoundDuration(len(slices.Concat(labels...)), len(workerCounts))
 	if err != nil {
 		t.Fatal(err)
 	}
+	if round > 1 {
+		parameters.MaxRoundSize = max(len(labels[0]), len(labels[1]))
+	}
 	for parameters.RoundDuration = duration; ; parameters.RoundDuration *= 3 {
+		parameters.GenesisTime = time.Now().Add(-time.Duration(round-1) * parameters.RoundDuration)
 		c := clustertest.NewCluster(t, len(workerCounts), parameters, workerCounts...)
-		edit(c)
-		startProcesses(c)
-		submissions, err := c.Client.Encrypt(1, payloads, c.IssuerKey)
-		c.RequireSuccess(err)
-		ctx, cancel := context.WithDeadline(t.Context(), c.Network.Cutoff(1))
+		start(c)
+		var submissions []*protocol.Submission
+		for index, payloads := range labels {
+			encrypted, err := c.Client.Encrypt(uint64(index+1), payloads, c.IssuerKey)
+			c.RequireSuccess(err)
+			submissions = append(submissions, encrypted...)
+		}
+		if round > 1 {
+			c.WaitForRound(1, round-1)
+		}
+		ctx, cancel := context.WithDeadline(t.Context(), c.Network.Cutoff(round))
 		results := c.Client.SubmitAll(ctx, submissions)
 		isLate := ctx.Err() != nil
 		cancel()
@@ -49,7 +61,7 @@ func startEditedRound(
 		for _, result := range results {
 			c.RequireSuccess(result.Err)
 		}
-		time.Sleep(time.Until(c.Network.Cutoff(1)))
+		time.Sleep(time.Until(c.Network.Cutoff(round)))
 		return c
 	}
 }
