@@ -156,6 +156,11 @@ func (b *bench) publishRound(ctx context.Context) (charges chargeResult, inputCo
 	for index := range payloads {
 		rand.Read(payloads[index][:])
 	}
+	if *usesTokens {
+		if err := convertToTokens(ctx, payloads); err != nil {
+			return charges, 0, err
+		}
+	}
 	label, database := uint64(1), chargedDatabase
 	if b.isReused {
 		label, database = petrel.GetOpenRound(), "discarded"

@@ -37,11 +37,14 @@ var (
 		"the workers to time: go, callback (one statement for each output), "+
 			"typescript, or the path of a program that takes PETREL_NETWORK and DATABASE_URL",
 	)
-	backendName  = pflag.String("backend", "go", "the back end to time: go or typescript")
-	processCount = pflag.Int("backend-processes", 1, "the number of processes of the TypeScript back end")
-	repeatCount  = pflag.Int("repeat", 1, "the number of runs of the verification and each worker; 0 times only the back end")
-	callerCount  = pflag.Int("callers", 4000, "the most requests that the back end has open")
-	requestRate  = pflag.Int(
+	usesTokens = pflag.Bool("tokens", false,
+		"make each payload a token, and also time the workers go and typescript with a token store")
+	spentTokenCount = pflag.Int("spent-tokens", 0, "with --tokens, the number of tokens that earlier rounds have spent")
+	backendName     = pflag.String("backend", "go", "the back end to time: go or typescript")
+	processCount    = pflag.Int("backend-processes", 1, "the number of processes of the TypeScript back end")
+	repeatCount     = pflag.Int("repeat", 1, "the number of runs of the verification and each worker; 0 times only the back end")
+	callerCount     = pflag.Int("callers", 4000, "the most requests that the back end has open")
+	requestRate     = pflag.Int(
 		"rate",
 		0,
 		"requests a second to the back end (default: each caller sends when it is answered)",
@@ -87,6 +90,8 @@ func main() {
 		err = runChild(ctx, *childRole)
 	case *backendName != "go" && *backendName != typescriptName:
 		err = fmt.Errorf("--backend is %q, expected go or typescript", *backendName)
+	case *usesTokens && *networkPath != "":
+		err = errors.New("--tokens needs a round of its own, and no --network")
 	case *roundNumber != 1 && *networkPath == "":
 		err = errors.New("--round needs --network")
 	case pflag.NArg() > 0 || len(*workerNames) == 0 || min(*rowCount, *callerCount, *processCount) < 1 ||
@@ -121,6 +126,9 @@ func runBenchmark(ctx context.Context) (err error) {
 		result.RowCount, err = b.chargeExternalRound(ctx)
 	} else {
 		result.chargeResult, result.RowCount, err = b.publishRound(ctx)
+	}
+	if err == nil && *usesTokens {
+		*workerNames, err = addTokenWorkers(*workerNames), b.recordTokenSales(ctx)
 	}
 	if err != nil {
 		return err

@@ -19,7 +19,7 @@ func TestReportHasTheDocumentedFields(t *testing.T) {
 		t.Fatalf("go build: %v\n%s", err, output)
 	}
 	var log strings.Builder
-	command := exec.Command(executable, strings.Fields("--rows 200 --database-delay 2ms --operators 3 --worker go,callback --json")...)
+	command := exec.Command(executable, strings.Fields("--rows 200 --database-delay 2ms --operators 3 --worker go,callback --tokens --json")...)
 	command.Stderr = &log
 	output, err := command.Output()
 	var fields map[string]any

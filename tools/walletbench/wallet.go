@@ -128,8 +128,14 @@ func runChild(ctx context.Context, role string) error {
 	if err != nil {
 		return err
 	}
+	pay := creditAccounts
+	if options.UsesTokens = role == "go"+tokenSuffix; options.UsesTokens {
+		if pay, err = openTokenPayer(ctx, outbox); err != nil {
+			return err
+		}
+	}
 	printStartTime()
-	go outbox.RunPayments(ctx, creditAccounts, logError)
+	go outbox.RunPayments(ctx, pay, logError)
 	return payout.Run(ctx, network, outbox, options)
 }
 

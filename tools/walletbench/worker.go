@@ -56,11 +56,11 @@ func findMedianRun(runs []runResult, program string) runResult {
 func (b *bench) newCommand(ctx context.Context, name string) *exec.Cmd {
 	arguments := []string{name}
 	switch name {
-	case verifierName, "go", "callback":
+	case verifierName, "go", "go" + tokenSuffix, "callback":
 		arguments = []string{"/proc/self/exe", "--child", name, fmt.Sprint("--round=", *roundNumber),
 			"--verify-workers=" + strings.Join(*verifyWorkers, ","), "--worker-secret=" + *workerSecretPath}
-	case typescriptName:
-		arguments = []string{"node", "sdk/typescript/bench/wallet-worker.js"}
+	case typescriptName, typescriptName + tokenSuffix:
+		arguments = []string{"node", "sdk/typescript/bench/wallet-worker.js", name}
 	}
 	return b.newProgramCommand(ctx, runDatabase, arguments...)
 }
@@ -71,6 +71,7 @@ func (b *bench) newProgramCommand(ctx context.Context, database string, argument
 		os.Environ(),
 		"PETREL_NETWORK="+b.networkPath,
 		"DATABASE_URL="+b.formatDelayedURL(database),
+		"TOKEN_KEYS="+formatTokenKeys(),
 		"PETREL_EXECUTABLE="+b.executablePath,
 	)
 	command.Stdout, command.Stderr = os.Stderr, os.Stderr
