@@ -191,6 +191,30 @@ paths:
             application/json: {schema: {$ref: "#/components/schemas/Amendments"}}
         "500": {$ref: "#/components/responses/Refusal"}
         "503": {$ref: "#/components/responses/Retry"}
+  /v1/rosters:
+    get:
+      operationId: getRosters
+      summary: For operators. Get a header that proves the latest roster change or proposal, also while this operator is recovering.
+      responses:
+        "200":
+          description: The amendments and roster changes up to that header, without keys.
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/Amendments"}}
+        "404": {$ref: "#/components/responses/Refusal"}
+  /v1/roster-messages:
+    post:
+      operationId: postRosterMessage
+      summary: For operators. Deliver a signed message of a proposed roster's key generation, or the approved key.
+      requestBody:
+        required: true
+        content:
+          application/json: {schema: {type: object}}
+      responses:
+        "204": {description: The operator has taken the message.}
+        "400": {$ref: "#/components/responses/Refusal"}
+        "404": {$ref: "#/components/responses/Refusal"}
+        "413": {$ref: "#/components/responses/Refusal"}
+        "429": {$ref: "#/components/responses/Retry"}
   /v1/status:
     get:
       operationId: getStatus
@@ -502,14 +526,16 @@ components:
         next_id: {$ref: "#/components/schemas/Bytes32"}
         next_first_label: {$ref: "#/components/schemas/RoundNumber"}
         lacks_share: {type: boolean}
-        failure:
-          description: The last attempt to replace the latest key, if that has failed.
-          type: object
-          required: [expiry_round, reason, blockers]
-          properties:
-            expiry_round: {$ref: "#/components/schemas/RoundNumber"}
-            reason: {type: string, description: "absent, no_dealing, invalid_message, no_approval, not_adopted or local_failure"}
-            blockers: {type: array, items: {$ref: "#/components/schemas/OperatorIndex"}}
+        failure: {$ref: "#/components/schemas/RotationFailure"}
+        roster_failure: {$ref: "#/components/schemas/RotationFailure"}
+    RotationFailure:
+      description: The last attempt to replace the latest key, if that has failed. In `roster_failure` the attempt and the indexes are those of the proposed roster.
+      type: object
+      required: [expiry_round, reason, blockers]
+      properties:
+        expiry_round: {$ref: "#/components/schemas/RoundNumber"}
+        reason: {type: string, description: "absent, no_dealing, invalid_message, no_approval, not_adopted or local_failure"}
+        blockers: {type: array, items: {$ref: "#/components/schemas/OperatorIndex"}}
     JointKey:
       type: object
       required: [commitments]

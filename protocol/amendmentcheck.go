@@ -28,7 +28,24 @@ func (s Settings) CheckNewAmendment(amendment Amendment) error {
 			return canonical.NewMalformedError("amendment: operator %d: %w", change.Operator, err)
 		}
 	}
+	if amendment.IsRosterAmendment() {
+		return s.checkReturningKeys(amendment.Roster)
+	}
 	return s.checkIssuerChanges(amendment)
+}
+
+// checkReturningKeys refuses an identity key that has left: its owner should have destroyed it.
+func (s Settings) checkReturningKeys(roster *Roster) error {
+	for _, operator := range roster.Operators {
+		_, isMember := findOperator(s.Operators, operator.IdentityKey)
+		for _, term := range s.rosters {
+			if _, wasMember := term.FindOperator(operator.IdentityKey); wasMember && !isMember {
+				return fmt.Errorf("%w: the identity key of %q has left the network; create a new one",
+					ErrAmendmentInapplicable, operator.Name)
+			}
+		}
+	}
+	return nil
 }
 
 // checkIssuerChanges checks that a well-formed amendment adds only valid keys, and

@@ -140,6 +140,19 @@ func (s Settings) GetNextRoster(label uint64) (next RosterTerm, isFound bool) {
 	return RosterTerm{}, false
 }
 
+// GetLastRosterLabel returns the last label of the roster of c.Network, or MaxRound while no other is adopted.
+func (c *Configuration) GetLastRosterLabel() uint64 {
+	if next, isFound := c.settings[len(c.amendments)].GetNextRoster(c.network.GetFirstLabel()); isFound {
+		return next.FirstLabel - 1
+	}
+	return MaxRound
+}
+
+// IsRosterLabel reports whether label belongs to the roster of c.Network.
+func (c *Configuration) IsRosterLabel(label uint64) bool {
+	return label >= c.network.GetFirstLabel() && label <= c.GetLastRosterLabel()
+}
+
 // moveOperators returns s with the changes, whose indexes refer to s.Operators, applied in every roster.
 func (s Settings) moveOperators(changes []AddressChange) Settings {
 	applyChanges := func(operators []Operator) []Operator {

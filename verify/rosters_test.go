@@ -97,6 +97,8 @@ func (c *transcriptCases) addRosterAdoptionCases(plan *testnet.RosterPlan, propo
 	addInvalidCase := func(name, message string, amendment protocol.Amendment) {
 		c.addWholeCase(name, c.offerKeys(proposed, amendment), expectFailure(verify.ClassDecision), message)
 	}
+	c.addWholeCase("two rosters in one seal", c.offerKeys(proposed, plan.Key, rival.Proposal),
+		expectFailure(verify.ClassDecision), "more than one")
 	changed := plan.Key
 	changed.Approvals = changed.Approvals[1:]
 	addInvalidCase("roster key without one approval", "expected all", changed)

@@ -16,6 +16,8 @@ type KeyStatus struct {
 	LacksShare bool `json:"lacks_share"`
 	// Failure is the last attempt to replace the latest key, if that has failed.
 	Failure *RotationFailure `json:"failure,omitempty"`
+	// RosterFailure is the same for the key of the proposed roster, to which its blockers' indexes refer.
+	RosterFailure *RotationFailure `json:"roster_failure,omitempty"`
 }
 
 // RotationFailure says why an attempt to rotate the key has failed.

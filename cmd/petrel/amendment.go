@@ -7,8 +7,14 @@ import (
 	"petrel.example/petrel/protocol"
 )
 
-// describeChanges returns an indented line for each change in a valid amendment.
-func describeChanges(amendment protocol.Amendment) string {
+// describeChanges returns an indented line for each change in a valid amendment. rosters are the known ones.
+func describeChanges(amendment protocol.Amendment, rosters ...protocol.RosterTerm) string {
+	if amendment.IsRosterAmendment() {
+		return describeRoster(amendment.Roster, rosters)
+	} else if amendment.IsRosterKey() {
+		return fmt.Sprintf("  hand over to roster %.16s and its key %.16s from round %d\n",
+			amendment.Key.Roster.String(), amendment.Key.ID.String(), amendment.ExpiryRound+protocol.KeyDelay)
+	}
 	var text strings.Builder
 	addLine := func(isSet bool, format string, arguments ...any) {
 		if isSet {
@@ -38,7 +44,13 @@ func describeChanges(amendment protocol.Amendment) string {
 	return text.String()
 }
 
-func describeAdoptedRound(network *protocol.Network, round uint64) string {
-	firstLabel := round + protocol.AmendmentDelay
+func describeAdoptedRound(network *protocol.Network, adopted protocol.AdoptedAmendment) string {
+	round, firstLabel := adopted.Round, adopted.Round+protocol.AmendmentDelay
+	if adopted.Amendment.IsRosterAmendment() {
+		return fmt.Sprintf("adopted in round %d, which lets the new roster generate its key until round %d",
+			round, adopted.Amendment.ExpiryRound)
+	} else if adopted.Amendment.IsRosterKey() {
+		firstLabel = adopted.Amendment.ExpiryRound + protocol.KeyDelay
+	}
 	return fmt.Sprintf("adopted in round %d, in force from round %d (%s)", round, firstLabel, formatClockTime(network.Cutoff(firstLabel-1)))
 }

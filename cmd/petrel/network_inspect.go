@@ -10,7 +10,9 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"petrel.example/petrel/internal/operator"
 	"petrel.example/petrel/internal/operator/ceremony"
+	"petrel.example/petrel/internal/operator/operatordir"
 	"petrel.example/petrel/internal/platform/textfile"
 	"petrel.example/petrel/protocol"
 )
@@ -22,6 +24,7 @@ func newNetworkInspectCommand() *cobra.Command {
 		Args:  cobra.ExactArgs(1),
 	}
 	isJSON := addJSONFlag(command)
+	directoryPath := command.Flags().String("dir", "", "show a new roster as its differences from that of the operator in `DIR`")
 	command.RunE = func(_ *cobra.Command, arguments []string) error {
 		text, err := textfile.ReadFile(arguments[0], protocol.MaxNetworkFileSize)
 		if err != nil {
@@ -31,7 +34,7 @@ func newNetworkInspectCommand() *cobra.Command {
 		if err := textfile.DecodeJSON(text, &members); err != nil {
 			return newUsageError("%s: %w", arguments[0], err)
 		} else if members["amendment"] != nil || members["expiry_round"] != nil {
-			return inspectAmendment(command, arguments[0], text, *isJSON)
+			return inspectAmendment(command, arguments[0], text, *directoryPath, *isJSON)
 		}
 		proposal, network, err := parseProposalOrNetwork(arguments[0], text)
 		if err != nil {
@@ -55,7 +58,7 @@ func newNetworkInspectCommand() *cobra.Command {
 	return command
 }
 
-func inspectAmendment(command *cobra.Command, path string, text []byte, isJSON bool) error {
+func inspectAmendment(command *cobra.Command, path string, text []byte, directoryPath string, isJSON bool) error {
 	draft, err := ceremony.ParseDraft(text)
 	if err != nil {
 		return newUsageError("%s: %w", path, err)
@@ -66,8 +69,20 @@ func inspectAmendment(command *cobra.Command, path string, text []byte, isJSON b
 	if isJSON {
 		return printJSON(command, map[string]any{"kind": "amendment", "digest": draft.Digest(), "network_id": draft.NetworkID, "amendment": draft.Amendment})
 	}
+	var rosters []protocol.RosterTerm
+	if directoryPath != "" {
+		directory, err := operatordir.OpenConfig(directoryPath)
+		if err != nil {
+			return markUsageError(err)
+		}
+		configuration, err := operator.LoadConfiguration(directory)
+		if err != nil {
+			return markUsageError(err)
+		}
+		rosters = configuration.LatestSettings().ListRosters()
+	}
 	_, err = fmt.Fprintf(command.OutOrStdout(), "Digest:        %s\nKind:          amendment\nNetwork ID:    %s\nExpiry round:  %d\nChanges:\n%s",
-		draft.Digest(), draft.NetworkID, draft.Amendment.ExpiryRound, describeChanges(draft.Amendment))
+		draft.Digest(), draft.NetworkID, draft.Amendment.ExpiryRound, describeChanges(draft.Amendment, rosters...))
 	return err
 }
 

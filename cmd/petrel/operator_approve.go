@@ -40,10 +40,11 @@ To read a draft without approving it, run "petrel network inspect AMENDMENT".`,
 			return markUsageError(err)
 		}
 		printWarnings(command, directory.ListWarnings())
-		network, err := directory.LoadNetwork()
+		configuration, err := operator.LoadConfiguration(directory)
 		if err != nil {
 			return markUsageError(err)
 		}
+		network := configuration.Network()
 		text, err := textfile.ReadFile(arguments[0], operator.MaxAmendmentFileSize)
 		if err != nil {
 			return markUsageError(err)
@@ -85,7 +86,8 @@ To read a draft without approving it, run "petrel network inspect AMENDMENT".`,
 			return printJSON(command, approval)
 		}
 		_, err = fmt.Fprintf(command.OutOrStdout(), "amendment %s\n%sapproved by operators %v\n%s\n",
-			approval.Digest, describeChanges(draft.Amendment), approval.Approvers, describeAdoption(network, approval))
+			approval.Digest, describeChanges(draft.Amendment, configuration.LatestSettings().ListRosters()...),
+			approval.Approvers, describeAdoption(network, draft.Amendment, approval))
 		return err
 	}
 	return command
@@ -109,10 +111,10 @@ func loadSuccessor(path string, network *protocol.Network, amendment protocol.Am
 	return successor, ceremony.CheckSuccessor(network, amendment, successor)
 }
 
-func describeAdoption(network *protocol.Network, approval operator.Approval) string {
+func describeAdoption(network *protocol.Network, amendment protocol.Amendment, approval operator.Approval) string {
 	switch missingCount := approval.Quorum - len(approval.Approvers); {
 	case approval.AdoptedRound != 0:
-		return describeAdoptedRound(network, approval.AdoptedRound)
+		return describeAdoptedRound(network, protocol.AdoptedAmendment{Round: approval.AdoptedRound, Amendment: amendment})
 	case missingCount > 0:
 		return fmt.Sprintf("approvals still needed: %d", missingCount)
 	}

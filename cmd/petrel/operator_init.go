@@ -9,6 +9,7 @@ import (
 
 	"petrel.example/petrel/internal/operator/operatordir"
 	"petrel.example/petrel/internal/platform/keyfile"
+	"petrel.example/petrel/protocol"
 )
 
 func newOperatorInitCommand() *cobra.Command {
@@ -17,6 +18,8 @@ func newOperatorInitCommand() *cobra.Command {
 		Short: "Create an operator's keys, config.toml and public operator.json",
 		Long: `Creates an operator's keys, config.toml and public operator.json.
 No existing file is changed, so the command can be rerun.
+
+With --network, the operator is a newcomer to that network, and needs no key generation.
 
 If --identity-key is encrypted, both keys are encrypted with its passphrase.
 ` + passphraseHelp,
@@ -34,6 +37,7 @@ If --identity-key is encrypted, both keys are encrypted with its passphrase.
 	flags.StringVar(&config.TLSCertificate, "tls-certificate", "", "PEM certificate chain `FILE` for HTTPS, absolute or relative to DIR")
 	flags.StringVar(&config.TLSKey, "tls-key", "", "PEM private key `FILE` for HTTPS, absolute or relative to DIR")
 	identityPath := flags.String("identity-key", "", "keep the identity key in `FILE`, for a successor network; share.key is always new")
+	networkPath := flags.String("network", "", "join the running network whose network file is `FILE`")
 	getPassphrase := addEncryptFlag(command)
 
 	command.RunE = func(*cobra.Command, []string) error {
@@ -45,6 +49,9 @@ If --identity-key is encrypted, both keys are encrypted with its passphrase.
 				options.IdentityKey = ed25519.NewKeyFromSeed(seed)
 			}
 			printWarnings(command, keyfile.ListModeWarnings(keyfile.OwnerOnly, *identityPath))
+		}
+		if err == nil && *networkPath != "" {
+			options.Network, err = protocol.LoadNetwork(*networkPath)
 		}
 		if err == nil && options.Passphrase == "" {
 			options.Passphrase, err = getPassphrase()
@@ -61,15 +68,20 @@ If --identity-key is encrypted, both keys are encrypted with its passphrase.
 			return err
 		}
 		printWarnings(command, slices.Concat(operatordir.ListAddressWarnings(operator), directory.ListListenerWarnings(*apiURL, *peerAddress), directory.ListWarnings()))
+		nextStep := `Send this public file to whoever runs "petrel network propose":`
+		if options.Network != nil {
+			nextStep = fmt.Sprintf(`Start "petrel operator run", which waits until a roster of network %s includes it.
+Send this public file to whoever runs "petrel network amend":`, options.Network.ID)
+		}
 		command.PrintErrf(`Operator %q listens on %s (API), %s (peers) and %s (metrics), as set in %s.
 
 Back up these secret files now. They cannot be replaced:
   %s
   %s
 
-Send this public file to whoever runs "petrel network propose":
+%s
 `, *name, directory.Config.APIListen, directory.Config.PeerListen, directory.Config.AdminListen,
-			directory.GetPath(operatordir.ConfigName), directory.GetPath(operatordir.IdentityKeyName), directory.GetPath(operatordir.ShareKeyName))
+			directory.GetPath(operatordir.ConfigName), directory.GetPath(operatordir.IdentityKeyName), directory.GetPath(operatordir.ShareKeyName), nextStep)
 		_, err = fmt.Fprintln(command.OutOrStdout(), directory.GetPath(operatordir.OperatorName))
 		return err
 	}

@@ -36,6 +36,7 @@ type networkStatus struct {
 	Amendments      []protocol.AdoptedAmendment `json:"amendments,omitempty"`
 	Key             *keyStatus                  `json:"key,omitempty"`
 	connectedCount  int
+	rosters         []protocol.RosterTerm
 }
 
 type operatorStatus struct {
@@ -82,7 +83,7 @@ func summarizeStatus(source *client.Client, answers []client.OperatorStatus) (ne
 	network, settings, openRound := source.GetRoster(), source.Configuration().LatestSettings(), source.GetOpenRound()
 	status := networkStatus{NetworkID: network.ID, OpenRound: openRound, NextCutoff: network.Cutoff(openRound),
 		FinalRound: settings.FinalRound, Successor: settings.Successor, Quorum: network.Quorum(),
-		Amendments: source.Configuration().Amendments(protocol.MaxRound)}
+		Amendments: source.Configuration().Amendments(protocol.MaxRound), rosters: settings.ListRosters()}
 	answerCount := 0
 	for _, answer := range answers {
 		operator := operatorStatus{Index: answer.Operator.Index, Name: answer.Operator.Name, APIURL: answer.Operator.APIURL,
@@ -148,7 +149,8 @@ func (s networkStatus) printTable(output io.Writer, network *protocol.Network) e
 	}
 	s.Key.printSummary(table, network)
 	for _, adopted := range s.Amendments {
-		fmt.Fprintf(table, "Amendment %s:\n%s", describeAdoptedRound(network, adopted.Round), describeChanges(adopted.Amendment))
+		fmt.Fprintf(table, "Amendment %s:\n%s", describeAdoptedRound(network, adopted),
+			describeChanges(adopted.Amendment, s.rosters...))
 	}
 	if !s.Successor.IsZero() {
 		fmt.Fprintf(table, "The successor is network %s. Its file is at /v1/successor.\n", s.Successor)

@@ -22,6 +22,9 @@ type keyStatus struct {
 	// FailureReporters are those whose last attempt has failed. Accusers maps each blocker to those that name it.
 	FailureReporters []int         `json:"failure_reporters,omitempty"`
 	Accusers         map[int][]int `json:"blocked_by,omitempty"`
+	// ProposedRosterID has yet to generate its key. RosterAccusers is Accusers for that, by the name of each blocker.
+	ProposedRosterID protocol.Hash    `json:"proposed_roster_id,omitzero"`
+	RosterAccusers   map[string][]int `json:"roster_blocked_by,omitempty"`
 }
 
 // summarizeKey returns nil for a network without key epochs.
@@ -36,12 +39,23 @@ func summarizeKey(configuration *protocol.Configuration, openRound uint64, opera
 	if latest.ID != current.ID {
 		key.NextID, key.NextFirstLabel = latest.ID, latest.FirstLabel
 	}
+	proposed := configuration.LatestSettings().GetProposedRoster(openRound).Roster
+	if proposed != nil {
+		key.ProposedRosterID, key.RosterAccusers = proposed.ComputeID(), map[string][]int{}
+	}
 	for _, operator := range operators {
 		if operator.Status == nil || operator.Status.Key == nil {
 			continue
 		}
 		if operator.Status.Key.LacksShare {
 			key.WithoutShare = append(key.WithoutShare, operator.Index)
+		}
+		if failure := operator.Status.Key.RosterFailure; failure != nil && proposed != nil {
+			for _, blocker := range proposed.Operators {
+				if slices.Contains(failure.Blockers, blocker.Index) {
+					key.RosterAccusers[blocker.Name] = append(key.RosterAccusers[blocker.Name], operator.Index)
+				}
+			}
 		}
 		if failure := operator.Status.Key.Failure; failure != nil {
 			key.FailureReporters = append(key.FailureReporters, operator.Index)
@@ -74,5 +88,11 @@ func (k *keyStatus) printSummary(output io.Writer, network *protocol.Network) {
 	}
 	for _, blocker := range slices.Sorted(maps.Keys(k.Accusers)) {
 		fmt.Fprintf(output, "Operator %d blocks it, according to operators %v.\n", blocker, k.Accusers[blocker])
+	}
+	if !k.ProposedRosterID.IsZero() {
+		fmt.Fprintf(output, "Roster %.16s is proposed, and needs all its operators to generate a key.\n", k.ProposedRosterID.String())
+	}
+	for _, name := range slices.Sorted(maps.Keys(k.RosterAccusers)) {
+		fmt.Fprintf(output, "%q blocks that key, according to operators %v.\n", name, k.RosterAccusers[name])
 	}
 }

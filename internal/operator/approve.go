@@ -33,7 +33,7 @@ type Approval struct {
 	Warnings []string `json:"warnings,omitempty"`
 }
 
-// Approve signs a draft for network with the identity key in directory, and passes the
+// Approve signs a draft for network, which comes from LoadConfiguration, with the identity key in directory, and passes the
 // approval to the operator that runs there. The signature is what authorizes the
 // request, since the admin listener has no authentication.
 func Approve(ctx context.Context, directory *operatordir.Directory, network *protocol.Network, draft ceremony.Draft) (approval Approval, err error) {
@@ -89,7 +89,7 @@ func (o *Operator) approveAmendment(amendment protocol.Amendment, successor *pro
 	var err error
 	stopErr := o.node.Load().loop.CallAndSync(func(r *replica.Replica) {
 		status = r.GetStatus()
-		configuration, settings := status.Configuration, status.Configuration.LatestSettings()
+		configuration, settings := status.Configuration, getOwnSettings(status.Configuration, protocol.MaxRound)
 		if !errors.Is(configuration.CheckAmendment(amendment.ExpiryRound, amendment), protocol.ErrAmendmentAdopted) {
 			err = cmp.Or(ceremony.CheckAmendedSettings(settings, amendment), checkSuccessorIssuers(configuration, successor),
 				ceremony.CheckPendingAddresses(settings, amendment, status.PendingAmendments, o.network.Quorum()), o.checkExpiry(status, amendment))

@@ -24,6 +24,7 @@ func (o *Operator) openArchive(
 	getStatus func() *replica.Status, closers *closers, config archive.Config,
 ) (*archive.Archive, error) {
 	config.Directory, config.Network, config.Signer, config.Logger = o.getDataPath(), o.network, o.keys, o.logger
+	config.FindEarlierSigner = o.findEarlierSigner
 	config.PublishedRound = getStatus().PublishedRound
 	config.IsForked = func() bool { return getStatus().IsHalted }
 	config.Retention = o.options.Directory.Config.Retention.Duration
@@ -42,6 +43,7 @@ func (o *Operator) startReplication(
 	config replication.Config,
 ) *replication.Service {
 	config.Network, config.Client, config.Logger = o.network, peers, o.logger
+	config.ListFormerOperators = o.listFormerOperators
 	config.GetConfiguration = func() (*protocol.Configuration, uint64) {
 		status := getStatus()
 		return status.Configuration, status.DecidedRound

@@ -41,6 +41,9 @@ func (b backend) GetStatus() wire.Status { return b.operator.getPublicStatus(b.g
 func (b backend) GetLatestRound() uint64 { return b.getNode().archive.GetLatestRound() }
 
 func (b backend) WaitForRound(ctx context.Context, round uint64) error {
+	if b.operator.membership.IsRetired && round > b.GetLatestRound() {
+		return api.ErrRetired
+	}
 	err := b.getNode().archive.WaitForRound(ctx, round)
 	if errors.Is(err, archive.ErrUnavailable) {
 		return wire.NewProblem(wire.CodeRecovering, "the operator publishes no further round until it has restarted")
@@ -85,7 +88,10 @@ func (b backend) GetJointKeys() map[protocol.Hash]protocol.JointKey {
 	return b.getNode().loop.GetStatus().JointKeys
 }
 
-func (b backend) GetRosters() *protocol.Network { return b.operator.network }
+func (b backend) GetRosters() *protocol.Network {
+	network, _ := b.getNode().getRosters(b.GetLatestRound()) // The caller cannot read that round either.
+	return network
+}
 
 func (b backend) GetAmendments() []protocol.AdoptedAmendment {
 	return b.getNode().loop.GetStatus().Configuration.Amendments(protocol.MaxRound)

@@ -32,7 +32,7 @@ func (o *Operator) loadBucket(directory *operatordir.Directory) error {
 		return err
 	}
 	bucket, err := archive.OpenBucket(archive.BucketSettings{
-		Location: location, Variables: variables, Prefix: archive.FormatBucketPrefix(o.network.ID, o.keys.Operator()),
+		Location: location, Variables: variables, Prefix: archive.FormatBucketPrefix(o.network.ID, o.membership.PermanentIndex),
 	})
 	if err != nil {
 		return fmt.Errorf("archive: %w", err)

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"petrel.example/petrel/internal/operator/health"
+	"petrel.example/petrel/internal/worker"
 )
 
 const housekeepingInterval = time.Second
@@ -31,10 +32,10 @@ func (n *node) runHousekeeping(ctx context.Context) error {
 			return ErrNeedsRestart
 		}
 		status := n.loop.GetStatus()
-		updatePeerAddresses(n.transport, o.getOpenRound(), status)
+		worker.SetPeerAddresses(n.transport, listPeerAddresses(o.getOpenRound(), status))
 		if hasNetworkEnded(status) {
 			o.shareKey.destroyFile(o.logger, "the network has ended")
-		} else if status.Configuration.Keys().Find(status.PublishedRound+1).FirstLabel > 1 {
+		} else if status.Configuration.Keys().Find(status.PublishedRound+1).FirstLabel > 1 || len(o.network.ListRosterChanges()) > 0 {
 			o.shareKey.destroyFile(o.logger, "the first key has been replaced")
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"petrel.example/petrel/client/wire"
+	"petrel.example/petrel/internal/machine"
 	"petrel.example/petrel/internal/machine/replica"
 	"petrel.example/petrel/internal/machine/rotation"
 	"petrel.example/petrel/internal/roundrecord"
@@ -15,17 +16,21 @@ import (
 
 // This file connects the keyring, and reports on key rotations.
 
-func (n *node) startKeyring() error {
-	o, directory := n.operator, n.operator.options.Directory
+func (o *Operator) openKeyring(self int, deliver func(machine.Result)) (*keyring.Service, error) {
+	directory := o.options.Directory
 	directories, err := directory.ListShareDirectories(o.network.ID)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	n.keyring, err = keyring.New(keyring.Config{
-		Network: o.network, Self: o.keys.Operator(), Secret: directory.IdentityKey.Seed(), Directories: directories,
-		EncodeFirstShare: o.shareKey.encodeKeyShare, Deliver: n.loop.AddResult, Logger: o.logger,
+	return keyring.New(keyring.Config{
+		Network: o.network, Self: self, Secret: directory.IdentityKey.Seed(), Directories: directories,
+		EncodeFirstShare: o.shareKey.encodeKeyShare, Deliver: deliver, Logger: o.logger,
+		IsRetired: o.membership.IsRetired,
 	})
-	if err == nil {
+}
+
+func (n *node) startKeyring() (err error) {
+	if n.keyring, err = n.operator.openKeyring(n.operator.keys.Operator(), n.loop.AddResult); err == nil {
 		n.closers.add(n.keyring.Close)
 	}
 	return err
@@ -57,9 +62,9 @@ func (n *node) saveBatchEvidence(evidence roundrecord.Evidence, body []byte) {
 }
 
 // describeKey returns nil for a network without key epochs.
-func (o *Operator) describeKey(status *replica.Status) *wire.KeyStatus {
-	configuration := status.Configuration
-	if !configuration.LatestSettings().HasKeyEpochs || hasNetworkEnded(status) {
+func (n *node) describeKey(status *replica.Status) *wire.KeyStatus {
+	o, configuration := n.operator, status.Configuration
+	if !configuration.LatestSettings().HasKeyEpochs || hasNetworkEnded(status) || o.membership.IsRetired {
 		return nil
 	}
 	keys := configuration.Keys()
@@ -72,14 +77,19 @@ func (o *Operator) describeKey(status *replica.Status) *wire.KeyStatus {
 	if latest.ID != current.ID {
 		key.NextID, key.NextFirstLabel = latest.ID, latest.FirstLabel
 	}
-	if failure := status.RotationFailure; failure != nil {
-		key.Failure = &wire.RotationFailure{
-			ExpiryRound: failure.ExpiryRound,
-			Reason:      string(failure.Reason),
-			Blockers:    slices.AppendSeq([]int{}, failure.Blockers.All()),
-		}
-	}
+	key.Failure, key.RosterFailure = describeFailure(status.RotationFailure), describeFailure(n.exchange.GetFailure())
 	return key
+}
+
+func describeFailure(failure *rotation.Failure) *wire.RotationFailure {
+	if failure == nil {
+		return nil
+	}
+	return &wire.RotationFailure{
+		ExpiryRound: failure.ExpiryRound,
+		Reason:      string(failure.Reason),
+		Blockers:    slices.AppendSeq([]int{}, failure.Blockers.All()),
+	}
 }
 
 func (n *node) collectKey(status wire.Status, samples chan<- prometheus.Metric) {
@@ -97,6 +107,8 @@ func (n *node) collectKey(status wire.Status, samples chan<- prometheus.Metric) 
 		"1 while a share file cannot be copied or erased.")
 	w.writeFlag("petrel_key_rotation_failed", key.Failure != nil,
 		"1 if the last attempt to replace the latest key has failed.")
+	w.writeFlag("petrel_roster_change_failed", key.RosterFailure != nil,
+		"1 if the last attempt of the proposed roster to generate its key has failed.")
 	for _, operator := range o.network.Operators {
 		isBlocker := key.Failure != nil && slices.Contains(key.Failure.Blockers, operator.Index)
 		sampleWriter{samples, prometheus.Labels{"blocker": operator.Name}}.

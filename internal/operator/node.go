@@ -15,6 +15,7 @@ import (
 	"petrel.example/petrel/internal/operator/api"
 	"petrel.example/petrel/internal/operator/eventloop"
 	"petrel.example/petrel/internal/operator/health"
+	"petrel.example/petrel/internal/operator/rosterchange"
 	"petrel.example/petrel/internal/peer/batchlink"
 	"petrel.example/petrel/internal/peer/bulk"
 	"petrel.example/petrel/internal/peer/transport"
@@ -53,6 +54,7 @@ type node struct {
 	admission   *admission.Service
 	inputSets   *inputset.Service
 	keyring     *keyring.Service
+	exchange    *rosterchange.Exchange
 	mixer       *mixer.Mixer
 	workFiles   *bulk.Store
 	fileServer  bulk.Server
@@ -80,11 +82,17 @@ func (c *closers) closeAll() {
 // openNode opens the data directory and makes the result the current node.
 func (o *Operator) openNode(options store.Options) (_ *node, err error) {
 	n := &node{operator: o, clock: runclock.New(), storage: o.newStorage()}
-	options.LastUsedPath = o.options.Directory.GetPath(fmt.Sprintf("%s%.16s", lastStorePrefix, o.network.ID.String()))
-	if n.store, err = store.Open(o.getDataPath(), options); err != nil {
+	if n.store, err = o.openStore(options); err != nil {
 		return nil, err
 	}
-	if n.bodies, err = batchstore.NewLocator(n.store); err == nil {
+	startWrites, err := o.listRosterStartWrites(n.store)
+	if err == nil {
+		err = n.store.Apply(startWrites)
+	}
+	if err == nil {
+		n.bodies, err = batchstore.NewLocator(n.store)
+	}
+	if err == nil {
 		n.loop, err = o.restoreLoop(n.store, n.clock, !n.bodies.HasAllBodies())
 	}
 	if err != nil {
@@ -93,9 +101,9 @@ func (o *Operator) openNode(options store.Options) (_ *node, err error) {
 	n.disks = health.NewDisks(o.getDataPath(), o.network.ID, n.clock)
 	n.health = health.NewMonitor(health.Config{
 		Loop: n.loop, Disks: n.disks, Quorum: o.network.Quorum(), Clock: n.clock, Logger: o.logger,
-		HasLayout: n.hasLayout,
+		HasLayout: n.hasLayout, IsRetired: o.membership.IsRetired,
 	})
-	for _, start := range []func() error{n.startTransport, n.startKeyring, n.startArchive, n.startMixer, n.startAdmission, n.startPool} {
+	for _, start := range []func() error{n.startTransport, n.startKeyring, n.startExchange, n.startArchive, n.startMixer, n.startAdmission, n.startPool} {
 		if err := start(); err != nil {
 			return nil, errors.Join(err, n.close())
 		}
@@ -103,6 +111,11 @@ func (o *Operator) openNode(options store.Options) (_ *node, err error) {
 	n.checkDisks()
 	o.node.Store(n)
 	return n, nil
+}
+
+func (o *Operator) openStore(options store.Options) (*store.Store, error) {
+	options.LastUsedPath = o.options.Directory.GetPath(fmt.Sprintf("%s%.16s", lastStorePrefix, o.network.ID.String()))
+	return store.Open(o.getDataPath(), options)
 }
 
 // restoreLoop returns an event loop with the replica that records hold.
@@ -123,7 +136,15 @@ func (o *Operator) restoreLoop(records *store.Store, clock *runclock.Clock, lack
 		LacksBodies:  lacksBodies,
 		MaxRowCount:  mixer.GetMaxRowCount(),
 	})
-	if err := records.Load(restored.Restore); err != nil {
+	// A read-only store can still belong to the previous roster.
+	startWrites, err := o.listRosterStartWrites(records)
+	if startWrites == nil && err == nil {
+		err = records.Load(restored.Restore)
+	}
+	for _, write := range startWrites {
+		err = errors.Join(err, restored.Restore(write.Key, write.Value))
+	}
+	if err != nil {
 		return nil, err
 	}
 	loop := eventloop.New(eventloop.Config{
@@ -248,9 +269,13 @@ func (n *node) readPublishedRound(round uint64) (admission.PublishedRound, error
 
 // run drives the replica until ctx is done or the node fails. It then closes the node.
 func (n *node) run(ctx context.Context) error {
-	n.transport.Start()
 	ticks := &tickHandler{node: n}
 	loops, ctx := errgroup.WithContext(ctx)
+	if !n.operator.membership.IsRetired { // Otherwise it has no peers, and so never resumes signing.
+		n.transport.Start()
+		loops.Go(func() error { return n.followRoster(ctx) })
+		loops.Go(func() error { return n.exchange.Run(ctx) })
+	}
 	loops.Go(func() error {
 		return n.loop.Run(ctx, eventloop.Handlers{
 			BeforeTick:     ticks.reportUsage,

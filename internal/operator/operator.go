@@ -5,9 +5,9 @@
 package operator
 
 import (
+	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"io"
 	"log/slog"
 	"net/http"
@@ -18,6 +18,7 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/time/rate"
 
 	"petrel.example/petrel/internal/crypto/field"
 	"petrel.example/petrel/internal/machine"
@@ -27,6 +28,7 @@ import (
 	"petrel.example/petrel/internal/operator/api"
 	"petrel.example/petrel/internal/operator/health"
 	"petrel.example/petrel/internal/operator/operatordir"
+	"petrel.example/petrel/internal/operator/rosterchange"
 	"petrel.example/petrel/internal/peer/bulk"
 	"petrel.example/petrel/internal/platform/buildinfo"
 	"petrel.example/petrel/internal/platform/descriptors"
@@ -74,14 +76,18 @@ type Operator struct {
 	submissionFilter atomic.Value               // The API's backend, as an admission.Filter.
 	options          Options
 	logger           *slog.Logger
-	network          *protocol.Network
-	keys             *roundrecord.Keys
-	shareKey         *shareKey
-	tls              *certificateLoader // Nil for plain HTTP.
-	metrics          *metrics
-	turnSeconds      *prometheus.CounterVec
-	node             atomic.Pointer[node]
-	bucket           atomic.Pointer[archive.Bucket] // Nil if the archive has none.
+	// network has the roster of membership. Without one, it is the network file, and keys is nil.
+	network        *protocol.Network
+	membership     rosterchange.Membership
+	rosters        *rosterchange.Tracker
+	rosterWarnings rate.Sometimes
+	keys           *roundrecord.Keys
+	shareKey       *shareKey
+	tls            *certificateLoader // Nil for plain HTTP.
+	metrics        *metrics
+	turnSeconds    *prometheus.CounterVec
+	node           atomic.Pointer[node]
+	bucket         atomic.Pointer[archive.Bucket] // Nil if the archive has none.
 	// isAwaitingHandover is set while a successor is past its genesis time, and lacks the proof of the handover.
 	isAwaitingHandover atomic.Bool
 }
@@ -91,25 +97,35 @@ func New(options Options) (_ *Operator, err error) {
 	if options.GetTime == nil {
 		options.GetTime = time.Now
 	}
-	o := &Operator{options: options, logger: options.Logger}
-	if o.network, err = options.Directory.LoadNetwork(); err != nil {
+	history, err := loadHistory(options.Directory)
+	if err != nil {
 		return nil, err
 	}
-	if o.keys, err = roundrecord.NewKeys(o.network, options.Directory.IdentityKey); err != nil {
+	membership, _, err := history.FindMembership(options.Directory.GetPublicKey())
+	if err != nil {
 		return nil, err
+	}
+	o := &Operator{
+		options: options, logger: options.Logger, network: cmp.Or(membership.Configuration, history.Configuration).Network(),
+		membership: membership, rosters: rosterchange.NewTracker(history, options.Logger),
+		rosterWarnings: rate.Sometimes{Interval: time.Minute},
 	}
 	if err := archive.CheckNetwork(options.Directory.GetPath(operatordir.DataName), o.network.ID); err != nil {
 		return nil, err
 	}
-	for index := range options.PeerOverrides {
-		if index > o.network.OperatorCount() {
-			return nil, fmt.Errorf("peer override for operator %d, expected an index from 1 to %d", index, o.network.OperatorCount())
-		}
+	if o.options.PeerOverrides, err = translateOverrides(options.PeerOverrides, o.network); err != nil {
+		return nil, err
 	}
-	if o.shareKey, err = loadShareKey(options.Directory, o.network, o.keys.Operator(), options.RestartKeys); err != nil {
+	if o.shareKey, err = loadShareKey(options.Directory, o.network.GetFile(), options.RestartKeys); err != nil {
 		return nil, err
 	}
 	if o.tls, err = newCertificateLoader(options.Directory, o.logger); err != nil {
+		return nil, err
+	}
+	if membership.Configuration == nil {
+		return o, nil
+	}
+	if o.keys, err = roundrecord.NewKeys(o.network, options.Directory.IdentityKey); err != nil {
 		return nil, err
 	}
 	if err := o.loadBucket(options.Directory); err != nil {
@@ -122,10 +138,27 @@ func New(options Options) (_ *Operator, err error) {
 }
 
 // Run serves until ctx is done, and then shuts down gracefully and returns nil.
-// It must be called once. After a storage failure it returns ErrNeedsRestart.
+// It must be called once. After a storage failure or a roster change it returns ErrNeedsRestart.
 func (o *Operator) Run(ctx context.Context) error {
-	o.logStart()
 	descriptors.GrowTable()
+	var err error
+	if o.keys != nil {
+		err = o.runMember(ctx)
+	}
+	if errors.Is(err, replica.ErrLaterRoster) {
+		o.logger.Warn(operatordir.RostersName+" is missing or outdated: asking the other operators for it", "error", err)
+	}
+	if o.keys == nil || errors.Is(err, replica.ErrLaterRoster) {
+		err = o.runJoining(ctx)
+	}
+	if errors.Is(err, context.Canceled) {
+		return nil
+	}
+	return err
+}
+
+func (o *Operator) runMember(ctx context.Context) error {
+	o.logStart()
 	current, err := o.openNode(o.options.Store)
 	if errors.Is(err, store.ErrDiskFull) && o.options.Directory.Config.Retention.Duration > 0 {
 		if pruneErr := o.pruneFullDisk(ctx); pruneErr != nil {
@@ -159,15 +192,13 @@ func (o *Operator) Run(ctx context.Context) error {
 		o.logger.Error("storage failed: signing has stopped until the disk works and has space for a restart", "required_free_bytes", health.MinFreeBytes, "error", err)
 		err = o.waitForFreeSpace(nodeContext, current)
 	}
-	if errors.Is(err, context.Canceled) {
-		return nil
-	}
 	return err
 }
 
 func (o *Operator) logStart() {
 	self := o.network.Operators[o.keys.Operator()-1]
 	o.logger.Info("starting", "operator", self.Index, "name", self.Name, "network_id", o.network.ID,
+		"roster_id", o.network.GetRosterID(),
 		"version", buildinfo.GetVersion(), "kernel", field.GetKernelName(),
 		"gomaxprocs", runtime.GOMAXPROCS(0), "gomemlimit", debug.SetMemoryLimit(-1))
 	if config := o.options.Directory.Config; config.Retention.Duration > 0 {
@@ -195,5 +226,5 @@ func (o *Operator) getOpenRound() uint64 { return o.network.OpenRound(o.options.
 
 // getSettings returns the settings of the open round.
 func (o *Operator) getSettings(status *replica.Status) protocol.Settings {
-	return status.Configuration.Settings(o.getOpenRound())
+	return getOwnSettings(status.Configuration, o.getOpenRound())
 }

@@ -12,7 +12,6 @@ import (
 	"petrel.example/petrel/internal/peer/transport"
 	"petrel.example/petrel/internal/pool/membership"
 	"petrel.example/petrel/internal/service/admission"
-	"petrel.example/petrel/internal/worker"
 )
 
 func (o *Operator) listenForPeers(
@@ -23,7 +22,7 @@ func (o *Operator) listenForPeers(
 		PrivateKey:     o.options.Directory.IdentityKey,
 		Roster:         transport.NewRoster(o.getSettings(status).Operators),
 		Quorum:         o.network.Quorum(),
-		Scope:          o.network.ID,
+		Scope:          o.network.GetRosterID(),
 		ListenAddress:  o.options.Directory.Config.PeerListen,
 		Overrides:      o.options.PeerOverrides,
 		EndpointRanges: operatordir.ListPrefixes(o.options.Directory.Config.EndpointRanges),
@@ -40,17 +39,13 @@ func (o *Operator) listenForPeers(
 // are the fallback: an administrator cannot see that an overdue round has adopted a move.
 func listPeerAddresses(openRound uint64, status *replica.Status) (peers []membership.PeerAddress) {
 	configuration := cmp.Or(status.HighestConfiguration, status.Configuration)
-	fallbacks := configuration.Settings(min(status.PublishedRound+1, openRound)).Operators
-	for offset, peer := range configuration.Settings(openRound).Operators {
+	fallbacks := getOwnSettings(configuration, min(status.PublishedRound+1, openRound)).Operators
+	for offset, peer := range getOwnSettings(configuration, openRound).Operators {
 		peers = append(peers, membership.PeerAddress{
 			Operator: peer.Index, Address: peer.PeerAddress, FallbackAddress: fallbacks[offset].PeerAddress,
 		})
 	}
 	return peers
-}
-
-func updatePeerAddresses(peers *transport.Transport, openRound uint64, status *replica.Status) {
-	worker.SetPeerAddresses(peers, listPeerAddresses(openRound, status))
 }
 
 // listPeers returns the peers that are heard, in random order with suspected ones last.

@@ -8,6 +8,7 @@ import (
 	"petrel.example/petrel/internal/machine/replica"
 	"petrel.example/petrel/internal/peer/transport"
 	"petrel.example/petrel/internal/testing/testnet"
+	"petrel.example/petrel/internal/worker"
 	"petrel.example/petrel/protocol"
 )
 
@@ -35,10 +36,10 @@ func TestOldPeerAddressIsDialledWhileItsRoundsAreUnpublished(t *testing.T) {
 		network.Operators[1].PeerAddress = transports[1].GetListenAddress()
 		// Operator 2 does not listen at its new address.
 		move := network.ApproveAmendment(protocol.Amendment{Addresses: []protocol.AddressChange{{Operator: 2, PeerAddress: transports[0].GetListenAddress()}}})
-		updatePeerAddresses(transports[0], 11, &replica.Status{
+		worker.SetPeerAddresses(transports[0], listPeerAddresses(11, &replica.Status{
 			Configuration:  protocol.NewConfiguration(network.Network).AdoptAmendments(1, []protocol.Amendment{move}),
 			PublishedRound: publishedRound,
-		})
+		}))
 		response, err := transports[0].Get(t.Context(), 2, 1, "/")
 		if err == nil {
 			response.Body.Close()

@@ -137,9 +137,10 @@ func (o *Operator) newStorage() *parts.Storage {
 
 func (o *Operator) createWorkerSetup(workerKey protocol.PublicKey) (membership.Setup, error) {
 	directory := o.options.Directory
-	certificate, err := transport.IssueWorkerCertificate(directory.IdentityKey, o.network.ID, workerKey[:])
+	certificate, err := transport.IssueWorkerCertificate(directory.IdentityKey, o.network.GetRosterID(), workerKey[:])
 	return membership.Setup{
-		Network: o.network.Encode(), Operator: o.keys.Operator(), Certificate: certificate,
+		Network: o.network.Encode(), Rosters: o.network.ListRosterChangesUpTo(o.network.GetFirstLabel()),
+		Operator: o.keys.Operator(), Certificate: certificate,
 		PeerOverrides: o.options.PeerOverrides, EndpointRanges: operatordir.ListPrefixes(directory.Config.EndpointRanges),
 	}, err
 }

@@ -119,7 +119,7 @@ func (r *roundReporter) describeRound(round *wire.Round) {
 		r.causes.AddSkipReason(round.Round, o.keys.Operator(), wire.SkipPaused)
 	}
 	for _, member := range o.network.Operators {
-		if len(round.Shufflers) > 0 && !slices.Contains(round.Shufflers, member.Index) {
+		if round.Round >= o.network.GetFirstLabel() && len(round.Shufflers) > 0 && !slices.Contains(round.Shufflers, member.Index) {
 			// A quorum may have noticed the fault before this operator did.
 			r.causes.AddSkipReason(round.Round, member.Index, findSkipReason(r.loop.GetStatus(), member.Index))
 			round.Skips = append(round.Skips, wire.Skip{Operator: member.Index, Reason: r.causes.GetSkipReason(round.Round, member.Index)})
@@ -151,7 +151,7 @@ func (r *roundReporter) reportRound(round *wire.Round) {
 	delay := round.PublishedAt.Sub(o.network.Cutoff(round.Round))
 	o.metrics.observeRound(round, delay)
 	for operator, duration := range measureTurns(round) {
-		o.turnSeconds.WithLabelValues(o.getOperatorName(operator)).Add(duration.Seconds())
+		o.turnSeconds.WithLabelValues(o.network.ForRound(round.Round).Operators[operator-1].Name).Add(duration.Seconds())
 	}
 	o.logger.Info("published", "round", round.Round, "input_count", round.InputCount, "shufflers", round.Shufflers,
 		"after_cutoff", delay.Round(time.Millisecond))

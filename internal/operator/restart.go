@@ -11,12 +11,11 @@ import (
 	"time"
 
 	"petrel.example/petrel/internal/operator/health"
-	"petrel.example/petrel/internal/store"
 )
 
-// ErrNeedsRestart means that the store has failed and the disk has space again.
-// A failed database cannot be closed, so only a new process may open it.
-var ErrNeedsRestart = errors.New("the operator must restart after a storage failure")
+// ErrNeedsRestart means that only a new process can go on: the roster has changed, or the store has
+// failed and the disk has space again. A failed database cannot be closed.
+var ErrNeedsRestart = errors.New("the operator must restart")
 
 // waitForFreeSpace returns ErrNeedsRestart once health.MinFreeBytes are free and a write can
 // be synced. Meanwhile the archive of the stopped node goes on serving published rounds.
@@ -43,7 +42,7 @@ func (o *Operator) RunProcess(ctx context.Context) error {
 	if err := o.Run(ctx); !errors.Is(err, ErrNeedsRestart) || ctx.Err() != nil {
 		return err
 	}
-	spentFlags := listSpentFlags(o.node.Load().store)
+	spentFlags := listSpentFlags(o.node.Load())
 	arguments := slices.DeleteFunc(slices.Clone(os.Args), func(argument string) bool {
 		name, _, _ := strings.Cut(argument, "=")
 		return slices.Contains(spentFlags, name)
@@ -56,13 +55,15 @@ func (o *Operator) RunProcess(ctx context.Context) error {
 	return fmt.Errorf("%w: %w", ErrNeedsRestart, err)
 }
 
-// listSpentFlags returns the flags that must not apply to whatever the next start finds in place of opened.
-func listSpentFlags(opened *store.Store) []string {
+// listSpentFlags returns the flags that must not apply to whatever the next start finds in place of the store
+// of stopped, which is nil for a joining operator.
+func listSpentFlags(stopped *node) []string {
 	switch {
-	case opened.IsReplaced():
+	case stopped == nil:
+	case stopped.store.IsReplaced():
 		// The administrator has not vouched for the other directory, and that has not recorded a declared rollback.
 		return []string{"--trust-data", "--accept-data-loss"}
-	case opened.IsReadableAgain():
+	case stopped.store.IsReadableAgain():
 		return []string{"--restored"} // Only the next start can apply --trust-data.
 	}
 	return []string{"--restored", "--trust-data"}

@@ -13,6 +13,7 @@ import (
 
 	"petrel.example/petrel/internal/operator/api"
 	"petrel.example/petrel/internal/operator/operatordir"
+	"petrel.example/petrel/internal/operator/rosterchange"
 )
 
 const (
@@ -36,13 +37,8 @@ func (o *Operator) startServers(fail func(error)) (stopServers func(), err error
 		return nil, errors.Join(err, apiListener.Close(), adminListener.Close())
 	}
 
-	config := api.Config{Network: o.network, Backend: backend{o}, Logger: o.logger, SuccessorPath: directory.GetPath(operatordir.SuccessorName),
-		PredecessorDirectory: directory.GetPath(operatordir.PredecessorsName)}
-	config.Scheduler = o.node.Load().transport.GetScheduler()
-	config.TrustedProxies = operatordir.ListPrefixes(directory.Config.TrustedProxies)
-	if o.tls != nil {
-		config.TLS = &tls.Config{GetCertificate: o.tls.getCertificate}
-	}
+	config := o.createAPIConfig(o.node.Load().exchange)
+	config.Backend, config.Scheduler = backend{o}, o.node.Load().transport.GetScheduler()
 	successor := &successorBackend{backend: backend{o}}
 	if !o.network.Predecessor.IsZero() {
 		config.Backend = successor
@@ -84,6 +80,21 @@ func (o *Operator) startServers(fail func(error)) (stopServers func(), err error
 		}
 		servers.Wait()
 	}), nil
+}
+
+// createAPIConfig returns what the API of a member and that of a joining operator have in common.
+func (o *Operator) createAPIConfig(exchange *rosterchange.Exchange) api.Config {
+	directory := o.options.Directory
+	config := api.Config{
+		Network: o.network, Rosters: rosterBackend{o.rosters, exchange}, Logger: o.logger,
+		SuccessorPath:        directory.GetPath(operatordir.SuccessorName),
+		PredecessorDirectory: directory.GetPath(operatordir.PredecessorsName),
+		TrustedProxies:       operatordir.ListPrefixes(directory.Config.TrustedProxies),
+	}
+	if o.tls != nil {
+		config.TLS = &tls.Config{GetCertificate: o.tls.getCertificate}
+	}
+	return config
 }
 
 // certificateLoader rereads the HTTPS certificate, so that a renewal needs no restart.

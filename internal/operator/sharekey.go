@@ -45,7 +45,13 @@ type shareKey struct {
 	isFileHandled bool
 }
 
-func loadShareKey(directory *operatordir.Directory, network *protocol.Network, self int, inherited RestartKeys) (*shareKey, error) {
+func loadShareKey(directory *operatordir.Directory, network *protocol.Network, inherited RestartKeys) (*shareKey, error) {
+	self, isInFile := network.FindOperator(directory.GetPublicKey())
+	if !isInFile { // An operator that has joined later has no share of the first key.
+		key := &shareKey{isFileHandled: true}
+		key.isDestroyed.Store(true)
+		return key, nil
+	}
 	key := &shareKey{directory: directory, networkID: network.ID, publicKey: network.Operators[self-1].ShareKey}
 	if marker, _ := os.ReadFile(directory.GetPath(destroyedMarkerName)); string(marker) == network.ID.String() {
 		key.isDestroyed.Store(true)

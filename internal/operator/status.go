@@ -28,11 +28,12 @@ func (o *Operator) getPublicStatus(n *node) wire.Status {
 		Peers:         make([]wire.PeerStatus, len(status.Peers)),
 		EvidenceCount: len(n.archive.GetEvidence()),
 		Workers:       n.listPublicWorkers(),
-		Key:           o.describeKey(status),
+		Key:           n.describeKey(status),
 		DiskFreeBytes: disk.FreeBytes,
 		DiskDaysLeft:  disk.DaysLeft,
 		Transcripts:   new(n.replication.GetTranscriptStatus()),
 	}
+	_, public.RosterID = o.network.SelectRoster(o.network.GetFirstLabel())
 	public.Transcripts.FirstRetainedRound = max(public.Transcripts.FirstRetainedRound, n.getTranscriptArchive().GetContents().FirstRetainedRound)
 	for _, round := range status.Rounds {
 		if round.Round > public.LatestRound {

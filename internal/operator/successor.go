@@ -47,7 +47,8 @@ func (o *Operator) runHandover(ctx context.Context) {
 				if isDone, err = o.deliverHandovers(ctx, successor.Operators[offset], configuration, latestRound); err == nil || source.RefreshConfiguration(ctx) != nil {
 					return isDone, err
 				}
-				return o.deliverHandovers(ctx, source.Configuration().LatestSettings().Operators[offset], configuration, latestRound)
+				current := source.Configuration().LatestSettings().Operators // The successor's roster may have shrunk.
+				return o.deliverHandovers(ctx, current[offset%len(current)], configuration, latestRound)
 			})
 			// The other operators of the successor copy the proof from these.
 			if ctx.Err() == nil && deliveredCount.Add(1) == int64(successor.Quorum()) {

@@ -27,7 +27,7 @@ func (o *Operator) fetchSuccessorFile(ctx context.Context, configuration *protoc
 	if err != nil {
 		var approvals []protocol.Signature
 		for _, adopted := range configuration.Amendments(protocol.MaxRound) {
-			if isLate && adopted.Amendment.Successor == id {
+			if isLate && adopted.Amendment.Successor == id && configuration.IsRosterLabel(adopted.Round) {
 				approvals = adopted.Amendment.Approvals
 			}
 		}

@@ -60,6 +60,11 @@ func (s Seal) Verify(verifier protocol.Verifier) error {
 	case len(s.Amendments) > MaxSealAmendments:
 		return canonical.NewMalformedError("seal: %d amendments, expected at most %d", len(s.Amendments), MaxSealAmendments)
 	}
+	hasRoster := func(amendment protocol.Amendment) bool { return amendment.Roster != nil }
+	if first := slices.IndexFunc(s.Amendments, hasRoster); first >= 0 && slices.ContainsFunc(s.Amendments[first+1:], hasRoster) {
+		// Anybody can approve a key of a roster of its own, and each costs up to 63 signature checks.
+		return canonical.NewMalformedError("seal: more than one amendment with a roster")
+	}
 	for i, tip := range s.Tips {
 		if tip.Label == 0 || (tip.Label != s.Round && tip.Label != s.Round-1) {
 			return canonical.NewMalformedError("seal: tip with label %d in round %d", tip.Label, s.Round)

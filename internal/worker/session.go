@@ -30,9 +30,13 @@ type session struct {
 
 func startSession(directory *operatordir.WorkerDirectory, setup membership.Setup, batches *batchstore.Disk, logger *slog.Logger) (*session, error) {
 	network, err := protocol.ParseNetwork(setup.Network)
+	if err == nil {
+		network, err = network.ExtendRosters(setup.Rosters)
+	}
 	if err != nil {
 		return nil, fmt.Errorf("the coordinator's network file: %w", err)
 	}
+	network = network.ForRound(protocol.MaxRound)
 	files, err := bulk.NewStore(filepath.Join(directory.GetPath(operatordir.DataName), health.WorkName))
 	if err != nil {
 		return nil, err
@@ -43,7 +47,7 @@ func startSession(directory *operatordir.WorkerDirectory, setup membership.Setup
 		WorkerCertificate: setup.Certificate,
 		Roster:            transport.NewRoster(network.Operators),
 		Quorum:            network.Quorum(),
-		Scope:             network.ID,
+		Scope:             network.GetRosterID(),
 		ListenAddress:     directory.Config.PeerListen,
 		Overrides:         setup.PeerOverrides,
 		EndpointRanges:    setup.EndpointRanges,

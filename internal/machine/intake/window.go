@@ -31,7 +31,7 @@ type Window struct {
 // CanStore reports whether batches of label are accepted for storage.
 func (w Window) CanStore(label uint64) bool {
 	return label >= getFirstRetainedLabel(w.PublishedRound) && label <= min(w.ConfiguredLabel, w.PublishedRound+maxUnpublishedLabels) &&
-		!w.Configuration.Settings(label).IsAfterFinalRound(label) && w.hasKey(label)
+		!w.Configuration.Settings(label).IsAfterFinalRound(label) && w.hasKey(label) && w.Configuration.IsRosterLabel(label)
 }
 
 // hasKey is false for the label before a published first round of a key, after a restart.

@@ -1,6 +1,8 @@
 package publish
 
 import (
+	"slices"
+
 	"petrel.example/petrel/internal/machine"
 	"petrel.example/petrel/internal/roundrecord"
 	"petrel.example/petrel/protocol"
@@ -42,7 +44,7 @@ func (p *Publisher) updateCaughtUp() {
 
 func (p *Publisher) handleEndorsement(sender int, endorsement Endorsement) {
 	round := endorsement.Header.Round
-	isNew := round > p.GetCertifiedRound() && round >= p.endorsements[sender].Header.Round && endorsement != p.endorsements[sender]
+	isNew := round > p.GetCertifiedRound() && p.configuration.IsRosterLabel(round) && round >= p.endorsements[sender].Header.Round && endorsement != p.endorsements[sender]
 	if !isNew || endorsement.Signature.Operator != sender || p.env.Keys.Verify(endorsement.Header.Statement(), endorsement.Signature) != nil {
 		return
 	}
@@ -81,7 +83,9 @@ func (p *Publisher) countEndorsements(header protocol.Header) {
 // canStartAt reports whether this operator may skip the headers before round. With a new disk in an old network,
 // it has no header or decision that they could contradict, and fetching them would keep it unready for minutes.
 func (p *Publisher) canStartAt(round uint64) bool {
-	return round > maxCertifiedCount && round >= p.highest.Round && p.GetCertifiedRound() == 0 && len(p.rounds) == 0
+	startRound := p.env.Network.GetFirstLabel() - 1
+	return round > startRound+maxCertifiedCount && round >= p.highest.Round && p.GetCertifiedRound() == startRound &&
+		len(p.rounds) == 0
 }
 
 // appendHeader stores the next certified header, whose signatures the caller has
@@ -93,6 +97,10 @@ func (p *Publisher) appendHeader(header protocol.SignedHeader, amendments []prot
 	}
 	if header.Configuration != p.configuration.Hash(header.Round) && !p.adoptAmendments(header.Header, amendments) {
 		return false
+	}
+	if len(p.certified) == 1 && p.certified[0].Round+1 != header.Round { // It skips the previous roster's last header.
+		p.env.DeletePrefix(certifiedPrefix)
+		p.certified = nil
 	}
 	if len(p.certified) == 0 {
 		p.graceStart = p.env.Uptime
@@ -113,9 +121,17 @@ func (p *Publisher) followKeys(header protocol.SignedHeader) {
 }
 
 func (p *Publisher) adoptAmendments(header protocol.Header, amendments []protocol.AdoptedAmendment) bool {
+	// The known amendments keep their approvals, which can be those of earlier rosters.
+	known := p.configuration.Amendments(protocol.MaxRound)
+	amendments = slices.Concat(known, amendments[min(len(known), len(amendments)):])
 	configuration, err := protocol.VerifyConfiguration(p.env.Network, amendments, header)
-	if err != nil || configuration.VerifyApprovals(p.env.Keys) != nil { // Transcripts need the approvals.
+	if err != nil {
 		return false
+	}
+	for _, adopted := range amendments[len(known):] {
+		if adopted.Round <= header.Round && adopted.Amendment.Verify(p.env.Keys) != nil { // Transcripts need the approvals.
+			return false
+		}
 	}
 	p.configuration = configuration.WithKeys(p.configuration.Keys())
 	p.env.Put(amendmentsKey, configuration.Amendments(header.Round))
@@ -196,7 +212,7 @@ func (p *Publisher) handleHeaders(sender int, message Headers) {
 		isConflicting := own != nil && own.HeaderHash != header.HeaderHash
 		isNext := header.Round == p.GetCertifiedRound()+1 || p.canStartAt(header.Round)
 		isAhead := !isNext && header.Round > p.GetHighestRound()
-		if !isConflicting && !isAhead && !isNext {
+		if !isConflicting && !isAhead && !isNext || !p.configuration.IsRosterLabel(header.Round) {
 			continue
 		}
 		if header.Verify(p.env.Keys) != nil {

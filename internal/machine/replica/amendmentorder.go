@@ -77,5 +77,6 @@ func listChangedSettings(amendment protocol.Amendment) (settings []string) {
 	addSetting(amendment.MinRoundSize != 0, "min_round_size")
 	addSetting(amendment.MaxRoundSize != 0, "max_round_size")
 	addSetting(amendment.FinalRound != 0, "final_round")
+	addSetting(amendment.Roster != nil, "roster")
 	return settings
 }

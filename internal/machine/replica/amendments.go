@@ -115,6 +115,10 @@ func (p *amendmentPool) checkWithSettings(settings protocol.Settings, amendment 
 	if err := p.env.Configuration.CheckAmendment(p.env.GetDecidedRound()+1, amendment); err != nil {
 		return err
 	}
+	if p.env.GetDecidedRound() >= p.env.Configuration.GetLastRosterLabel() {
+		return fmt.Errorf("%w: this roster has ended with round %d; approve the amendment again in the next one",
+			protocol.ErrAmendmentInapplicable, p.env.Configuration.GetLastRosterLabel())
+	}
 	if settings.IsAfterFinalRound(p.env.GetDecidedRound()) {
 		return fmt.Errorf("%w: the network has ended with round %d; if it has a successor, amend that with its own network file and operator directory",
 			protocol.ErrAmendmentInapplicable, settings.FinalRound)
@@ -124,7 +128,7 @@ func (p *amendmentPool) checkWithSettings(settings protocol.Settings, amendment 
 			return fmt.Errorf("%w: it adds the revoked issuer %s; create a new key", protocol.ErrAmendmentInapplicable, issuer)
 		}
 	}
-	return settings.CheckNewAmendment(amendment)
+	return settings.WithRosterOf(p.env.Network.GetFirstLabel()).CheckNewAmendment(amendment)
 }
 
 func (p *amendmentPool) find(digest protocol.Hash) int {
@@ -138,7 +142,7 @@ func isApprovedBy(amendment protocol.Amendment, operator int) bool {
 func (p *amendmentPool) hasCapacity(approver int) bool {
 	approvedCount := 0
 	for _, amendment := range p.pending {
-		if isApprovedBy(amendment, approver) {
+		if isApprovedBy(amendment, approver) && !amendment.IsRosterKey() {
 			approvedCount++
 		}
 	}
@@ -147,6 +151,10 @@ func (p *amendmentPool) hasCapacity(approver int) bool {
 
 // receive merges the valid approvals of an untrusted amendment into the pool.
 func (p *amendmentPool) receive(received protocol.Amendment) {
+	if received.IsRosterKey() {
+		p.receiveRosterKey(received)
+		return
+	}
 	if len(received.Approvals) > p.env.OperatorCount() || p.checkPending(received) != nil {
 		return
 	}

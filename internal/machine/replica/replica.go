@@ -124,7 +124,7 @@ func (h agreementHost) MaySign(round uint64) bool {
 }
 
 func (h agreementHost) ListAmendments() []protocol.Amendment {
-	return h.replica.amendments.listApproved()
+	return keepOneRoster(h.replica.amendments.listApproved())
 }
 
 // Restore implements machine.Machine.

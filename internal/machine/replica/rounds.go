@@ -120,13 +120,14 @@ func (r *Replica) setConfiguration(decidedRound uint64, configuration *protocol.
 	r.env.Configuration, r.env.ConfiguredLabel = configuration, decidedRound+protocol.AmendmentDelay
 }
 
-// getLastRound returns the network's last round: the empty one after final_round,
-// which makes expiry proofs possible.
+// getLastRound returns the last round of this roster, or of the network: the empty one
+// after final_round, which makes expiry proofs possible.
 func (r *Replica) getLastRound() uint64 {
+	lastRound := r.env.Configuration.GetLastRosterLabel()
 	if finalRound := r.env.Configuration.LatestSettings().FinalRound; finalRound != 0 {
-		return finalRound + 1
+		return min(finalRound+1, lastRound)
 	}
-	return protocol.MaxRound
+	return lastRound
 }
 
 func (r *Replica) updateAgreementWindow() {

@@ -93,6 +93,19 @@ func (a *attempt) mergeValues(statementType protocol.StatementType, known, recei
 	return isEqual
 }
 
+func (a *attempt) handleMessage(sender int, message machine.Message) {
+	switch message := message.(type) {
+	case State:
+		if message.ExpiryRound == a.ExpiryRound && message.Parent == a.parent {
+			a.handleState(sender, message)
+		}
+	case Reveal:
+		if message.ExpiryRound == a.ExpiryRound {
+			a.handleReveal(message)
+		}
+	}
+}
+
 func (a *attempt) handleState(sender int, state State) {
 	isEqual := a.mergeValues(protocol.TypeShareKey, a.shareKeys, state.ShareKeys) &&
 		a.mergeValues(protocol.TypeDealing, a.commitments, state.Commitments)
@@ -126,7 +139,14 @@ func (a *attempt) handleReveal(reveal Reveal) {
 	}
 }
 
-func (a *attempt) handleResult(result Result) {
+func (a *attempt) handleResult(result machine.Result) {
+	outcome, isAttemptResult := result.(interface{ getAttemptResult() AttemptResult })
+	if !isAttemptResult || outcome.getAttemptResult().ExpiryRound != a.ExpiryRound {
+		return
+	} else if err := outcome.getAttemptResult().Err; err != nil {
+		a.localErr = err
+		return
+	}
 	self := a.env.Self
 	switch result := result.(type) {
 	case ShareKeyCreated:
@@ -147,7 +167,7 @@ func (a *attempt) handleResult(result Result) {
 			a.broadcastState()
 			return
 		}
-		change := protocol.KeyChange{ID: result.KeyID, Parent: a.parent, Roster: a.env.Network.ID}
+		change := protocol.KeyChange{ID: result.KeyID, Parent: a.parent, Roster: a.env.Network.GetRosterID()}
 		a.amendment = &protocol.Amendment{Version: protocol.FormatVersion, ExpiryRound: a.ExpiryRound, Key: change}
 	case DisputeChecked:
 		a.culprits.Add(result.Culprit)
@@ -174,7 +194,7 @@ func (a *attempt) advance() {
 
 // newCeremony derives an ID that is fresh if any share key is.
 func (a *attempt) newCeremony() dkg.Ceremony {
-	ceremony := dkg.Ceremony{Roster: a.env.Network.ID, Threshold: a.env.Quorum()}
+	ceremony := dkg.Ceremony{Roster: a.env.Network.GetRosterID(), Threshold: a.env.Quorum()}
 	e := canonical.NewEncoder("petrel/v1/rotation").Append32(a.parent).AppendUint64(a.ExpiryRound)
 	for _, shareKey := range a.shareKeys {
 		ceremony.ShareKeys, e = append(ceremony.ShareKeys, shareKey.Value), e.Append32(shareKey.Value)

@@ -99,7 +99,7 @@ func (v *inventory) hasJointKey(keyID protocol.Hash) bool {
 
 func (v *inventory) lacksShare(epoch protocol.KeyEpoch) bool {
 	_, isHeld := v.shares[epoch.ID]
-	return v.shares != nil && !isHeld && !v.reported.HasEnded
+	return v.shares != nil && !isHeld && !v.reported.HasEnded && v.env.Configuration.IsRosterLabel(epoch.FirstLabel)
 }
 
 // LacksShare reports whether this operator has no share of a key that an unpublished round has.

@@ -64,5 +64,5 @@ func (KeyReply) MessageKind() string { return "rotation/key" }
 
 // Messages returns the zero value of each message type.
 func Messages() []machine.Message {
-	return []machine.Message{State{}, Reveal{}, Shortage{}, KeyReply{}}
+	return []machine.Message{State{}, Reveal{}, Shortage{}, KeyReply{}, RosterApproval{}}
 }

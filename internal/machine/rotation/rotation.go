@@ -100,36 +100,23 @@ func (m *Machine) HandleMessage(sender int, message machine.Message) {
 		if m.attempt == nil && message.ExpiryRound == m.getExpiryRound() && message.Parent == m.getLatestKey().ID {
 			m.tryStartAttempt()
 		}
-		if a := m.attempt; a != nil && a.ExpiryRound == message.ExpiryRound && a.parent == message.Parent {
-			a.handleState(sender, message)
-		}
-	case Reveal:
-		if a := m.attempt; a != nil && a.ExpiryRound == message.ExpiryRound {
-			a.handleReveal(message)
-		}
 	case Shortage:
 		m.handleShortage(sender, message)
 	case KeyReply:
 		m.handleKeyReply(message)
 	}
+	if m.attempt != nil {
+		m.attempt.handleMessage(sender, message)
+	}
 }
 
 // HandleResult implements machine.Machine.
 func (m *Machine) HandleResult(result machine.Result) {
-	switch result := result.(type) {
-	case SharesHeld:
-		m.handleSharesHeld(result)
-	case interface {
-		Result
-		getAttemptResult() AttemptResult
-	}:
-		outcome := result.getAttemptResult()
-		if a := m.attempt; a != nil && a.ExpiryRound == outcome.ExpiryRound && outcome.Err != nil {
-			a.localErr = outcome.Err
-		} else if a != nil && a.ExpiryRound == outcome.ExpiryRound {
-			a.handleResult(result)
-			m.approveKey()
-		}
+	if held, isHeld := result.(SharesHeld); isHeld {
+		m.handleSharesHeld(held)
+	} else if m.attempt != nil {
+		m.attempt.handleResult(result)
+		m.approveKey()
 	}
 }
 
@@ -146,11 +133,15 @@ func (m *Machine) Tick() {
 	if m.env.Uptime < m.nextResendAt {
 		return
 	}
-	m.nextResendAt = m.env.Uptime + min(maxResendInterval, m.env.Network.RoundDuration/8)
+	m.nextResendAt = m.env.Uptime + getResendInterval(m.env)
 	m.reportShortage()
 	if m.attempt != nil && m.approvers.Len() < m.env.OperatorCount() {
 		m.attempt.resend()
 	}
+}
+
+func getResendInterval(env *machine.Env) time.Duration {
+	return min(maxResendInterval, env.Network.RoundDuration/8)
 }
 
 func (m *Machine) getLatestKey() protocol.KeyEpoch { return m.env.Configuration.Keys().GetLatest() }
@@ -173,8 +164,10 @@ func (m *Machine) getExpiryRound() uint64 {
 func (m *Machine) tryStartAttempt() {
 	expiryRound, nextRound, parent := m.getExpiryRound(), m.env.GetDecidedRound()+1, m.getLatestKey()
 	configuration := m.env.Configuration
+	proposal := configuration.LatestSettings().GetProposedRoster(nextRound)
 	switch {
-	case !m.maySign || expiryRound <= m.lastExpiryRound:
+	case !m.maySign || expiryRound <= m.lastExpiryRound || !configuration.IsRosterLabel(parent.FirstLabel):
+	case proposal.Roster != nil && nextRound < max(proposal.AdoptedRound, parent.FirstLabel)+candidatePriorityRoundCount:
 	case !configuration.Settings(nextRound).HasKeyEpochs || parent.FirstLabel > nextRound:
 	case configuration.LatestSettings().IsAfterFinalRound(expiryRound + protocol.KeyDelay):
 	case nextRound+AttemptRoundCount <= m.closedRound: // Approved keys would only accumulate.

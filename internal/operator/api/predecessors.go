@@ -158,26 +158,14 @@ func (s *Server) storePredecessor(writer http.ResponseWriter, request *http.Requ
 	if err != nil {
 		return err
 	}
-	source := &budgetReader{source: request.Body, budget: s.uploadBudget, clientKey: GetClientKey(request.Context())}
-	defer source.releaseBudget()
-	text, err := receiveBody(writer, request, source, maxPredecessorSize)
-	if err != nil {
-		return err
-	}
-	if !stored.IsFinal {
-		release, err := s.documentLocks.acquire(request.Context()) // A client's requests occupy at most one core.
-		if err != nil {
-			return err
+	return s.receiveDocument(writer, request, maxPredecessorSize, func(text []byte) error {
+		if stored.IsFinal {
+			return nil
 		}
-		defer release()
 		handover, err := parseHandover(text, successor)
 		if err != nil {
 			return wire.NewProblem(wire.CodeInvalidRequest, "%v", err)
-		} else if err := s.handovers.saveHandover(handover); err != nil {
-			return err
 		}
-	}
-	resetWriteDeadline(writer)
-	writer.WriteHeader(http.StatusNoContent)
-	return nil
+		return s.handovers.saveHandover(handover)
+	})
 }

@@ -42,6 +42,8 @@ const (
 type Config struct {
 	Network *protocol.Network
 	Backend Backend
+	// Rosters is optional.
+	Rosters RosterBackend
 	// Logger receives backend errors. The default is slog.Default.
 	Logger *slog.Logger
 	// SuccessorPath is a file that, once it exists, is served as the successor's network file.
@@ -183,6 +185,8 @@ func (s *Server) listRoutes() []route {
 		{http.MethodGet, "/v1/predecessors/{network_id}", s.servePredecessor},
 		{http.MethodPut, "/v1/predecessors/{network_id}", s.storePredecessor},
 		{http.MethodGet, "/v1/amendments", s.serveAmendments},
+		{http.MethodGet, wire.RostersPath, s.serveRosters},
+		{http.MethodPost, wire.RosterMessagesPath, s.receiveRosterMessage},
 		{http.MethodGet, "/v1/status", s.serveStatus},
 		{http.MethodGet, "/v1/evidence", s.serveEvidence},
 		{http.MethodGet, "/v1/evidence/files/{hash}", s.serveEvidenceFile},

@@ -2,6 +2,7 @@ package api
 
 import (
 	"encoding/json"
+	"errors"
 	"net/http"
 	"slices"
 	"time"
@@ -16,7 +17,9 @@ var errRecovering = wire.NewProblem(wire.CodeRecovering, "the operator is catchi
 // checkCaughtUp guards the answers that an old disk would make stale. Signed
 // headers and proofs stay true, so they are served during recovery too.
 func (s *Server) checkCaughtUp() error {
-	if status := s.backend.GetStatus(); status.State == wire.StateRecovering && status.Reason != wire.UnreadyAbstaining && !s.hasLastRound() {
+	if status := s.backend.GetStatus(); status.Reason == wire.UnreadyRetired {
+		return ErrRetired
+	} else if status.State == wire.StateRecovering && status.Reason != wire.UnreadyAbstaining && !s.hasLastRound() {
 		return errRecovering
 	}
 	return nil
@@ -48,7 +51,9 @@ func (s *Server) serveSuccessor(writer http.ResponseWriter, request *http.Reques
 }
 
 func (s *Server) serveAmendments(writer http.ResponseWriter, request *http.Request) error {
-	if err := s.checkCaughtUp(); err != nil {
+	if err := s.checkCaughtUp(); errors.Is(err, ErrRetired) {
+		return s.serveRosters(writer, request) // It leads clients to the next roster.
+	} else if err != nil {
 		return err
 	}
 	return s.writeStoredDocument(writer, request, s.encodeAmendments)

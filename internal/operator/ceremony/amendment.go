@@ -64,6 +64,9 @@ func CheckAmendedSettings(settings protocol.Settings, amendment protocol.Amendme
 	if err := cmp.Or(checkMarker(amendment), settings.CheckNewAmendment(amendment)); err != nil {
 		return err
 	}
+	if amendment.Roster != nil {
+		return CheckRoster(amendment.Roster.InheritAddresses(settings.Operators))
+	}
 	return checkAddressChanges(settings.Operators, amendment.Addresses)
 }
 

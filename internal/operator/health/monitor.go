@@ -26,6 +26,8 @@ type Config struct {
 	Disks *Disks
 	// HasLayout reports whether the operator's workers can run jobs.
 	HasLayout func() bool
+	// IsRetired says that the operator has left the roster.
+	IsRetired bool
 	Quorum    int
 	Clock     *runclock.Clock
 	Logger    *slog.Logger
@@ -36,6 +38,7 @@ type Monitor struct {
 	loop      Loop
 	disks     *Disks
 	hasLayout func() bool
+	isRetired bool
 	quorum    int
 	logger    *slog.Logger
 	jobFaults jobFaults
@@ -48,7 +51,8 @@ type Monitor struct {
 // NewMonitor returns a monitor that knows no fault yet.
 func NewMonitor(config Config) *Monitor {
 	return &Monitor{
-		loop: config.Loop, disks: config.Disks, quorum: config.Quorum, logger: config.Logger,
+		isRetired: config.IsRetired,
+		loop:      config.Loop, disks: config.Disks, quorum: config.Quorum, logger: config.Logger,
 		hasLayout: config.HasLayout, stallTime: config.Clock.NewStopwatch(),
 	}
 }

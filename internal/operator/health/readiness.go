@@ -40,6 +40,10 @@ func (m *Monitor) GetLocalFault() Fault {
 
 // GetReadiness returns the current verdict.
 func (m *Monitor) GetReadiness() Readiness {
+	if m.isRetired {
+		fault := newFault(wire.UnreadyRetired, "the operator has left the roster, and serves only its archive")
+		return Readiness{State: wire.StateHalted, Fault: fault, FailureMargin: -m.quorum}
+	}
 	status, local := m.loop.GetStatus(), m.GetLocalFault()
 	if m.loop.IsStopped() {
 		// No peer is heard. An unfinished recovery still makes the API withhold stale answers.

@@ -23,6 +23,8 @@ var ErrInitialized = errors.New("operator directory is already initialized")
 
 // InitOptions describes a new operator.
 type InitOptions struct {
+	// Network, if set, is the running network that the operator will join.
+	Network                   *protocol.Network
 	Name, APIURL, PeerAddress string
 	// Config is the content of config.toml. Empty listen addresses are derived
 	// from APIURL and PeerAddress.
@@ -114,11 +116,28 @@ func Init(path string, options InitOptions) (protocol.Operator, error) {
 	if err := checkSameSettings(directory, options.Config); err != nil {
 		return protocol.Operator{}, err
 	}
+	if err := directory.createNetworkFile(options.Network); err != nil {
+		return protocol.Operator{}, err
+	}
 	operator := protocol.Operator{
 		Name: options.Name, APIURL: options.APIURL, PeerAddress: options.PeerAddress,
 		IdentityKey: directory.GetPublicKey(), ShareKey: protocol.PublicKey(shareKey.PublicKey().Bytes()),
 	}
 	return operator, createOperatorFile(directory.GetPath(OperatorName), operator)
+}
+
+// createNetworkFile writes network, unless that is nil, or checks that the existing file has its ID.
+func (d *Directory) createNetworkFile(network *protocol.Network) error {
+	if network == nil {
+		return nil
+	} else if err := ignoreExisting(durable.CreateFile(d.GetPath(NetworkName), network.Encode(), 0o644)); err != nil {
+		return err
+	}
+	existing, err := d.LoadNetwork()
+	if err == nil && existing.ID != network.ID {
+		return fmt.Errorf("%w: %s belongs to network %s", ErrInitialized, d.GetPath(NetworkName), existing.ID)
+	}
+	return err
 }
 
 // checkSameSettings returns ErrInitialized if a listen address or a TLS file is set in requested, and differs in config.toml.

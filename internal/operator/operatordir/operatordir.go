@@ -28,6 +28,7 @@ const (
 	NetworkName      = "network.json"
 	SuccessorName    = "successor.json"
 	PredecessorsName = "predecessors"
+	RostersName      = "rosters.json"
 	WorkersName      = "workers.json"
 	DataName         = "data"
 )

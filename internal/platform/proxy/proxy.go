@@ -13,6 +13,7 @@ import (
 	"os"
 	"slices"
 	"strings"
+	"time"
 
 	"golang.org/x/net/http/httpproxy"
 )
@@ -43,6 +44,15 @@ func NewSelector() func(*http.Request) (*url.URL, error) {
 // SendOnce sends request on a connection of its own, by the rules of NewSelector. It follows no redirect.
 func SendOnce(request *http.Request) (*http.Response, error) {
 	return (&http.Transport{Proxy: NewSelector(), DisableKeepAlives: true}).RoundTrip(request)
+}
+
+// NewOperatorClient returns a client for repeated requests to the API of other operators. It follows no redirect,
+// so that none of them can direct a request at a third host.
+func NewOperatorClient() *http.Client {
+	return &http.Client{
+		Transport:     &http.Transport{Proxy: NewSelector(), IdleConnTimeout: 30 * time.Second},
+		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
+	}
 }
 
 // readProxy parses the first of the variables that is set, in upper or lower case.

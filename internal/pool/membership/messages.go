@@ -29,8 +29,10 @@ type greeting struct {
 
 // Setup is what a worker learns of its operator at the start of a session. It has no secret.
 type Setup struct {
-	Network  []byte // The network file.
-	Operator int    // The roster index.
+	Network []byte // The network file.
+	// Rosters lead to the operator's roster.
+	Rosters  []protocol.RosterChange
+	Operator int // The roster index.
 	// Certificate lets the worker's key act as an endpoint of the operator.
 	Certificate    []byte
 	PeerOverrides  map[int]string

@@ -71,6 +71,9 @@ func (c conditions) checkLabel(label uint64) *wire.Problem {
 	case c.now.Before(c.window.GetOpenTime(label)):
 		return wire.NewProblem(wire.CodeTooEarly, "intake for label %d has not opened", label).
 			WithRetryAfter(c.window.GetOpenTime(label).Sub(c.now))
+	case label > c.window.Configuration.GetLastRosterLabel():
+		return wire.NewProblem(wire.CodeRecovering, "label %d belongs to the next roster, which starts once round %d is published",
+			label, c.window.Configuration.GetLastRosterLabel())
 	case !c.health.HasQuorum:
 		return problemNoQuorum
 	case c.health.UnreadyReason != "":

@@ -66,7 +66,9 @@ type Config struct {
 	Directory string // The data directory.
 	Network   *protocol.Network
 	Signer    roundrecord.Signer
-	Storage   Storage
+	// FindEarlierSigner returns this operator in the roster of a round before that of Network, or nil if it was no member.
+	FindEarlierSigner func(round uint64) roundrecord.Signer
+	Storage           Storage
 	// Bucket is optional, and takes all but the latest rounds. PaceUpload, also optional, admits the bytes sent to it.
 	Bucket     *Bucket
 	PaceUpload objectstore.Pacer

@@ -18,6 +18,9 @@ type VerifiedTranscript struct {
 	Version    int
 	Files      []protocol.ManifestEntry
 	Shufflers  []int
+	// Publisher has signed the manifest.
+	Publisher        protocol.Signature
+	HeaderSignatures []protocol.Signature
 	// HasNewLists says that the round gets its input IDs and outputs from this transcript.
 	HasNewLists bool
 }
@@ -26,7 +29,7 @@ type VerifiedTranscript struct {
 func NewVerifiedTranscript(report *verify.Report) VerifiedTranscript {
 	return VerifiedTranscript{
 		HeaderHash: report.Header.HeaderHash, Version: report.Manifest.Version, Files: report.Manifest.Files,
-		Shufflers: report.Shufflers,
+		Shufflers: report.Shufflers, Publisher: report.Manifest.Signature, HeaderSignatures: report.Header.Signatures,
 	}
 }
 
@@ -64,7 +67,7 @@ func (a *Archive) CopyFile(round uint64, entry protocol.ManifestEntry, directory
 func (a *Archive) IsInBucket(round uint64) bool { return a.readBucket(round) != nil }
 
 // InstallTranscript moves the synced files of transcript from an incoming directory into the
-// published round, under this operator's manifest.
+// published round, under this operator's manifest if it is in that round's roster.
 func (a *Archive) InstallTranscript(round uint64, transcript VerifiedTranscript, directory string) error {
 	err := a.replaceTranscript(round, transcript, func(*record) error {
 		for _, entry := range transcript.Files {
@@ -151,11 +154,10 @@ func (a *Archive) replaceTranscript(round uint64, transcript VerifiedTranscript,
 		} else if err := prepare(stored); err != nil {
 			return err
 		}
-		stored.Files, stored.TranscriptVersion = slices.Clone(transcript.Files), transcript.Version
-		stored.Round.Shufflers, stored.HasUnusedObjects = transcript.Shufflers, stored.Bucket != ""
-		if err := a.removeUnlistedFiles(stored); err != nil {
+		stored.HasUnusedObjects = stored.Bucket != ""
+		if err := a.setTranscript(stored, transcript); err != nil {
 			return err
 		}
-		return a.addManifest(stored)
+		return a.removeUnlistedFiles(stored)
 	})
 }

@@ -112,7 +112,7 @@ func (a *Archive) addHeader(stored *record, header protocol.SignedHeader) error 
 		stored.Round.SignedHeader = header
 		a.config.DescribeRound(&stored.Round)
 	}
-	if !stored.hasFile(protocol.RecordsFile) {
+	if !stored.hasFile(protocol.RecordsFile) || a.findSigner(header.Round) == nil {
 		return nil
 	}
 	return a.addManifest(stored)

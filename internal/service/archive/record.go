@@ -54,6 +54,8 @@ type record struct {
 	TranscriptVersion int `json:"transcript_version,omitempty"`
 	// IsEndorsed means that this operator wrote the transcript before the round was published.
 	IsEndorsed bool `json:"is_endorsed,omitempty"`
+	// Publisher signs the manifest if this operator cannot, because it has joined after the round.
+	Publisher protocol.Signature `json:"publisher,omitzero"`
 	// Bucket, once it is set, has each of Files that the round's directory lacks. The Storage then has none.
 	Bucket string `json:"bucket,omitempty"`
 	// HasUnusedObjects means that Bucket may have files that Files no longer lists.

@@ -296,13 +296,13 @@ func (a *Archive) relistTranscript(round uint64) error {
 		return err
 	}
 	// Only this operator's own signature shows that it has checked the proofs.
-	if a.config.Signer.Sign(manifest.Statement()) != manifest.Signature {
-		if _, err := verify.Transcript(a.ctx, a.config.Network, os.DirFS(a.getRoundDirectory(round))); err != nil {
+	transcript := VerifiedTranscript{Version: manifest.Version, Files: manifest.Files, Shufflers: records.ListShufflers()}
+	if !a.isOwnManifest(manifest) {
+		report, err := verify.Transcript(a.ctx, a.config.Network, os.DirFS(a.getRoundDirectory(round)))
+		if err != nil {
 			return err
 		}
+		transcript = NewVerifiedTranscript(report)
 	}
-	return a.updateRecord(round, func(stored *record) error {
-		stored.Files, stored.TranscriptVersion, stored.Round.Shufflers = manifest.Files, manifest.Version, records.ListShufflers()
-		return a.addManifest(stored)
-	})
+	return a.updateRecord(round, func(stored *record) error { return a.setTranscript(stored, transcript) })
 }

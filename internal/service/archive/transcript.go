@@ -152,6 +152,35 @@ func (a *Archive) addManifest(stored *record) error {
 	}
 	manifest := roundrecord.NewManifest(a.config.Network, stored.Round.Round, stored.Files)
 	manifest.Version = max(stored.TranscriptVersion, 1)
-	manifest.Signature = a.config.Signer.Sign(manifest.Statement())
+	if signer := a.findSigner(manifest.Round); signer != nil {
+		manifest.Signature = signer.Sign(manifest.Statement())
+	} else if err := a.config.Network.ForRound(manifest.Round).Verify(manifest.Statement(), stored.Publisher); err != nil {
+		return fmt.Errorf("the publisher's manifest does not list these files: %w", err)
+	} else {
+		manifest.Signature = stored.Publisher
+	}
 	return a.addFile(stored, protocol.ManifestFile, manifest.Encode())
+}
+
+// findSigner returns nil if this operator is not in the roster of round.
+func (a *Archive) findSigner(round uint64) roundrecord.Signer {
+	if round < a.config.Network.GetFirstLabel() {
+		return a.config.FindEarlierSigner(round)
+	}
+	return a.config.Signer
+}
+
+func (a *Archive) isOwnManifest(manifest protocol.Manifest) bool {
+	signer := a.findSigner(manifest.Round)
+	return signer != nil && signer.Sign(manifest.Statement()) == manifest.Signature
+}
+
+// setTranscript makes stored list transcript, and completes it with a manifest.
+func (a *Archive) setTranscript(stored *record, transcript VerifiedTranscript) error {
+	stored.Files, stored.TranscriptVersion = slices.Clone(transcript.Files), transcript.Version
+	if stored.Round.Shufflers = transcript.Shufflers; a.findSigner(stored.Round.Round) == nil {
+		// The manifest covers the header's signatures, which differ between publishers.
+		stored.Publisher, stored.Round.Signatures = transcript.Publisher, transcript.HeaderSignatures
+	}
+	return a.addManifest(stored)
 }

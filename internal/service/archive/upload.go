@@ -257,7 +257,7 @@ func (a *Archive) readUploadedTranscript(bucket *Bucket, adopted *record) error 
 	manifest, err := protocol.ParseManifest(a.config.Network, text)
 	if err != nil {
 		return err
-	} else if manifest.Round != round || a.config.Signer.Sign(manifest.Statement()) != manifest.Signature {
+	} else if manifest.Round != round || !a.isOwnManifest(manifest) {
 		return fmt.Errorf("%s is not this operator's manifest of round %d", protocol.ManifestFile, round)
 	}
 	adopted.Files, adopted.TranscriptVersion = manifest.Files, manifest.Version

@@ -7,22 +7,47 @@ import (
 	"fmt"
 
 	"petrel.example/petrel/internal/crypto/dkg"
+	"petrel.example/petrel/internal/machine"
 	"petrel.example/petrel/internal/machine/rotation"
 	"petrel.example/petrel/internal/roundrecord"
 	"petrel.example/petrel/protocol"
 )
 
-// dealer does the arithmetic of one attempt at a time. It is not safe for concurrent use.
-type dealer struct {
-	network    *protocol.Network
-	self       int
-	storeShare func(key *roundrecord.Key, expiryRound uint64, secrets []byte) error
+// Dealer does the arithmetic of one roster's attempts, one at a time.
+type Dealer struct {
+	service *Service
+	network *protocol.Network
+	self    int
+	deliver func(machine.Result)
+	// lastJob is closed once all jobs have ended. Only Start uses it.
+	lastJob chan struct{}
 	// shareKey decrypts this operator's shares, so it never reaches a disk and serves one StoreShare.
 	shareKey *ecdh.PrivateKey
 }
 
+// NewDealer returns a dealer for operator self of the roster of network. It keeps its shares in s.
+// deliver receives each job result, from any goroutine.
+func (s *Service) NewDealer(network *protocol.Network, self int, deliver func(machine.Result)) *Dealer {
+	d := &Dealer{service: s, network: network, self: self, deliver: deliver, lastJob: make(chan struct{})}
+	close(d.lastJob)
+	return d
+}
+
+// Start begins the job of an attempt without blocking, after all earlier ones. Only one goroutine may call it.
+func (d *Dealer) Start(job rotation.Job) {
+	previous, done := d.lastJob, make(chan struct{})
+	d.lastJob = done
+	d.service.goroutines.Go(func() {
+		defer close(done)
+		<-previous
+		if result := d.runJob(job); result != nil {
+			d.deliver(result)
+		}
+	})
+}
+
 // runJob returns nil for a job without a result.
-func (d *dealer) runJob(job rotation.Job) rotation.Result {
+func (d *Dealer) runJob(job rotation.Job) rotation.Result {
 	switch job := job.(type) {
 	case rotation.CreateShareKey:
 		result := rotation.ShareKeyCreated{AttemptResult: rotation.AttemptResult{ExpiryRound: job.ExpiryRound}}
@@ -58,7 +83,7 @@ func (d *dealer) runJob(job rotation.Job) rotation.Result {
 
 // verifyDealings disputes the first invalid dealing. The revealed key opens only shares of a key that is never
 // approved.
-func (d *dealer) verifyDealings(job rotation.StoreShare) *rotation.Dispute {
+func (d *Dealer) verifyDealings(job rotation.StoreShare) *rotation.Dispute {
 	for offset, dealing := range job.Dealings {
 		if job.Ceremony.VerifyDealing(offset+1, dealing, d.self, d.shareKey) != nil {
 			return &rotation.Dispute{Dealer: offset + 1, PrivateKey: [32]byte(d.shareKey.Bytes())}
@@ -68,7 +93,7 @@ func (d *dealer) verifyDealings(job rotation.StoreShare) *rotation.Dispute {
 }
 
 // combineDealings stores this operator's share of the key of verified dealings, and returns the key's ID.
-func (d *dealer) combineDealings(job rotation.StoreShare) (keyID protocol.Hash, err error) {
+func (d *Dealer) combineDealings(job rotation.StoreShare) (keyID protocol.Hash, err error) {
 	joint, err := roundrecord.SumDealings(d.network.Quorum(), job.Dealings)
 	if err != nil {
 		return keyID, err
@@ -91,7 +116,7 @@ func (d *dealer) combineDealings(job rotation.StoreShare) (keyID protocol.Hash, 
 	defer share.Wipe()
 	secrets := share.EncodeSecrets()
 	defer clear(secrets)
-	return key.ID, d.storeShare(key, job.ExpiryRound, secrets)
+	return key.ID, d.service.storeShare(key, job.ExpiryRound, secrets)
 }
 
 func findCulprit(job rotation.CheckDispute) int {

@@ -31,6 +31,8 @@ type Config struct {
 	Directories []string
 	// EncodeFirstShare returns a new copy of the share of the network file's key, or nil.
 	EncodeFirstShare func() []byte
+	// IsRetired says that the operator's roster has ended. The service then erases all shares, and keeps none.
+	IsRetired bool
 	// Deliver receives each job result, from any goroutine.
 	Deliver func(machine.Result)
 	Logger  *slog.Logger
@@ -40,7 +42,7 @@ type Config struct {
 type Service struct {
 	Config
 	cipher      fileCipher
-	dealer      dealer
+	dealer      *Dealer
 	ctx         context.Context
 	cancel      context.CancelFunc
 	goroutines  sync.WaitGroup
@@ -49,8 +51,6 @@ type Service struct {
 	scannedCount atomic.Int32
 	// reportMutex keeps the results SharesHeld in the order of their content.
 	reportMutex sync.Mutex
-	// lastJob is closed once all jobs of the dealer have ended. Only Start uses it.
-	lastJob chan struct{}
 
 	mutex  sync.Mutex
 	keys   rotation.SetKeys
@@ -58,24 +58,27 @@ type Service struct {
 	cache  map[protocol.Hash]*roundrecord.Key // By key ID.
 }
 
-// New returns a service that knows only the first key. It touches no file before the first rotation.SetKeys.
+// New returns a service that knows only the first key. Unless IsRetired is set,
+// it touches no file before the first rotation.SetKeys.
 func New(config Config) (*Service, error) {
 	cipher, err := newFileCipher(config.Secret, config.Network.ID)
 	if err != nil {
 		return nil, err
 	}
 	s := &Service{
-		Config: config, cipher: cipher, lastJob: make(chan struct{}),
+		Config: config, cipher: cipher,
 		keys:   rotation.SetKeys{Schedule: protocol.NewKeySchedule(config.Network.ID)},
 		shares: map[protocol.Hash]*shareFile{}, cache: map[protocol.Hash]*roundrecord.Key{},
 	}
-	close(s.lastJob)
-	s.dealer = dealer{network: config.Network, self: config.Self, storeShare: s.storeShare}
+	s.dealer = s.NewDealer(config.Network, config.Self, config.Deliver)
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	for _, path := range config.Directories {
 		directory := &shareDirectory{path: path, isDirty: make(chan struct{}, 1)}
 		s.directories = append(s.directories, directory)
 		s.goroutines.Go(func() { s.runMaintenance(directory) })
+	}
+	if config.IsRetired {
+		s.setKeys(s.keys)
 	}
 	return s, nil
 }
@@ -92,20 +95,13 @@ func (s *Service) Start(job rotation.Job) {
 		s.setKeys(keys)
 		return
 	}
-	previous, done := s.lastJob, make(chan struct{})
-	s.lastJob = done
-	s.goroutines.Go(func() {
-		defer close(done)
-		<-previous
-		if result := s.dealer.runJob(job); result != nil {
-			s.Deliver(result)
-		}
-	})
+	s.dealer.Start(job)
 }
 
 func (s *Service) setKeys(keys rotation.SetKeys) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	keys.HasEnded = keys.HasEnded || s.IsRetired
 	s.keys = keys
 	maps.DeleteFunc(s.shares,
 		func(keyID protocol.Hash, file *shareFile) bool { return !keys.NeedsShare(keyID, file.expiryRound) })

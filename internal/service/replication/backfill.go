@@ -177,7 +177,7 @@ func (s source) downloadTranscript(
 	if err != nil {
 		return err
 	}
-	if err := manifest.CheckSize(inputCount, s.config.Network.OperatorCount()); err != nil {
+	if err := manifest.CheckSize(inputCount, s.config.Network.ForRound(s.round).OperatorCount()); err != nil {
 		return err
 	}
 	if err := target.removeUnlistedFiles(manifest); err != nil {

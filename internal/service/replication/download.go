@@ -85,7 +85,12 @@ func (d download) downloadParts(ctx context.Context, file *stagedFile) error {
 			return resumable.Slot{}, errSlowPeer
 		}
 		return resumable.Slot{StorePiece: func(ctx context.Context, part resumable.Piece) error {
-			err := d.requestPart(ctx, file.Name, target, part)
+			var err error
+			if d.former != nil {
+				err = d.requestFormerPart(ctx, file.Name, handle, part)
+			} else {
+				err = d.requestPart(ctx, file.Name, target, part)
+			}
 			release(err == nil)
 			return err
 		}}, nil

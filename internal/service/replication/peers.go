@@ -40,17 +40,19 @@ type source struct {
 	requestTimeout time.Duration
 	// minRate, if positive, means that peer must supply the whole file at this rate, after one requestTimeout.
 	minRate float64
+	// former replaces peer if it is not nil.
+	former *protocol.Operator
 }
 
 // tryPeers calls fetch with one peer after another until it succeeds. The peers
-// that are known to have the transcript of round come first. Each that is too slow
+// that are known to have the transcript of round come first, and former operators last. Each that is too slow
 // is tried again after the others: without minRate, and then with the long timeout.
 // That can take minutes, so the peers whose request has failed first get one more try.
 func (s *Service) tryPeers(round uint64, minRate float64, fetch func(source) error) error {
 	var sources, others []source
 	inventories := s.getSurvey().inventories
 	for _, peer := range s.config.ListPeers() {
-		if next := (source{s.fetcher, peer, round, shortRequestTimeout, minRate}); inventories[peer].hasRound(round) {
+		if next := (source{s.fetcher, peer, round, shortRequestTimeout, minRate, nil}); inventories[peer].hasRound(round) {
 			sources = append(sources, next)
 		} else {
 			others = append(others, next)
@@ -68,6 +70,9 @@ func (s *Service) tryPeers(round uint64, minRate float64, fetch func(source) err
 		sources[0], sources[first] = sources[first], sources[0]
 	}
 	failure, isLost := archive.ErrNoSource, len(sources)+1 >= s.config.Network.Quorum()
+	for _, former := range s.config.ListFormerOperators(round) {
+		sources = append(sources, source{s.fetcher, 0, round, shortRequestTimeout, minRate, &former})
+	}
 	var failedSources []source
 	for i, firstPassLength := 0, len(sources); i < len(sources) && s.ctx.Err() == nil; i++ {
 		if i == firstPassLength {
@@ -79,13 +84,13 @@ func (s *Service) tryPeers(round uint64, minRate float64, fetch func(source) err
 			return err
 		}
 		if errors.Is(err, errSlowPeer) && sources[i].minRate > 0 {
-			sources = append(sources, source{s.fetcher, sources[i].peer, round, shortRequestTimeout, 0})
+			sources = append(sources, source{s.fetcher, sources[i].peer, round, shortRequestTimeout, 0, sources[i].former})
 		} else if errors.Is(err, errSlowPeer) && sources[i].requestTimeout == shortRequestTimeout {
-			sources = append(sources, source{s.fetcher, sources[i].peer, round, longRequestTimeout, 0})
+			sources = append(sources, source{s.fetcher, sources[i].peer, round, longRequestTimeout, 0, sources[i].former})
 		} else if errors.Is(err, bulk.ErrSourceFailed) || errors.Is(err, bulk.ErrRefused) {
 			failedSources = append(failedSources, sources[i])
 		}
-		failure = fmt.Errorf("%w; operator %d: %w", failure, sources[i].peer, err)
+		failure = fmt.Errorf("%w; %s: %w", failure, sources[i].describeOperator(), err)
 		isLost = isLost && errors.Is(err, bulk.ErrRefused)
 	}
 	if isLost {
@@ -120,7 +125,11 @@ func (s source) formatPath(name string) string { return fmt.Sprintf("/archive/%d
 // readFile returns the first maxSize bytes of a small file of unknown size.
 func (s source) readFile(name string, maxSize int64) (content []byte, err error) {
 	err = s.runRequest(s.ctx, func(ctx context.Context) error {
-		content, err = s.readPath(ctx, s.peer, s.formatPath(name), maxSize)
+		if s.former != nil {
+			content, err = s.readFormerFile(ctx, name, maxSize)
+		} else {
+			content, err = s.readPath(ctx, s.peer, s.formatPath(name), maxSize)
+		}
 		return err
 	})
 	return content, err

@@ -23,7 +23,7 @@ func (s source) copyIntactChunks(
 	ctx context.Context, entry protocol.ManifestEntry, remains io.ReaderAt, target *bulk.File,
 ) (copied extent.Set, err error) {
 	chunkCount := contenthash.CountChunks(entry.Size)
-	if remains == nil || chunkCount < 2 {
+	if remains == nil || s.former != nil || chunkCount < 2 {
 		return nil, nil
 	}
 	hashes, err := s.readFile(entry.Name+"?"+chunkHashesQuery, int64(chunkCount*sha256.Size))

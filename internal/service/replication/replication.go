@@ -32,6 +32,8 @@ type Config struct {
 	ListPeers func() []int
 	// HasWorkers reports whether SetLayout can be expected to supply worker processes. The default is false.
 	HasWorkers func() bool
+	// ListFormerOperators returns those that have left the roster, and may have round. The default has none.
+	ListFormerOperators func(round uint64) []protocol.Operator
 	// IsBusy reports whether a round is in progress. Backfill waits while it is.
 	IsBusy func() bool
 	// Niceness is the nice value of the threads that verify. With 0 they are ordinary goroutines, as virtual time requires.
@@ -97,6 +99,9 @@ func Start(config Config) *Service {
 		config.GetConfiguration = func() (*protocol.Configuration, uint64) {
 			return protocol.NewConfiguration(config.Network), 0
 		}
+	}
+	if config.ListFormerOperators == nil {
+		config.ListFormerOperators = func(uint64) []protocol.Operator { return nil }
 	}
 	if config.HasWorkers == nil {
 		config.HasWorkers = func() bool { return false }

@@ -98,7 +98,7 @@ func (s *Service) assignWorker(header protocol.Header) workerAssignment {
 
 // fetchWithWorker returns errWorkerFailed if the coordinator must fetch the transcript itself.
 func (s *Service) fetchWithWorker(worker pool.Member, peer source, inputCount int) (fetchedTranscript, error) {
-	if worker == nil {
+	if worker == nil || peer.former != nil {
 		return fetchedTranscript{}, errWorkerFailed
 	}
 	request := fetchRequest{peer.round, inputCount, peer.peer, peer.requestTimeout, !s.config.Archive.HasLists(peer.round)}
@@ -157,7 +157,7 @@ func StartWorker(layout *pool.Layout, config WorkerConfig) {
 }
 
 func (f *fetcher) fetchIntoParts(request fetchRequest, store parts.Store) (fetched fetchedTranscript, err error) {
-	peer := source{f, request.Peer, request.Round, request.RequestTimeout, 0}
+	peer := source{f, request.Peer, request.Round, request.RequestTimeout, 0, nil}
 	err = f.useStaging(stagingKey{round: request.Round}, func(target *staging, _ bool) (err error) {
 		fetched, err = peer.fetchTranscript(request.InputCount, target, func(protocol.ManifestEntry) bool { return false })
 		if err != nil {

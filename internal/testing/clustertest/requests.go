@@ -11,7 +11,7 @@ import (
 
 // FormatURL returns the URL of a formatted path in the API of operator.
 func (c *Cluster) FormatURL(operator int, pathFormat string, arguments ...any) string {
-	return c.Network.Operators[operator-1].APIURL + fmt.Sprintf(pathFormat, arguments...)
+	return c.GetOperator(operator).APIURL + fmt.Sprintf(pathFormat, arguments...)
 }
 
 // GetStatus returns the status of operator.
@@ -37,6 +37,12 @@ func (c *Cluster) WaitForRound(operator int, number uint64) (round *wire.Round) 
 func (c *Cluster) VerifyTranscript(operator int, round uint64) {
 	c.T.Helper()
 	c.WaitForRound(operator, round)
+	c.VerifyTranscriptAt(operator, round)
+}
+
+// VerifyTranscriptAt is VerifyTranscript for any operator of the cluster, whatever its index in the latest roster.
+func (c *Cluster) VerifyTranscriptAt(operator int, round uint64) {
+	c.T.Helper()
 	ctx, directory := c.NewContext(), c.T.TempDir()
 	c.WaitUntil(func() error {
 		_, err := c.Client.Transcripts().ExportURL(ctx, c.FormatURL(operator, "/v1/rounds/%d/transcript", round), directory, client.ExportOptions{})

@@ -33,7 +33,9 @@ type Cluster struct {
 	executable     string
 	inheritedFiles []*os.File
 	reservations   []io.Closer // Empty if the caller chose the ports.
-	workers        []ProcessID
+	// operators are those of the network file, and then the newcomers.
+	operators []protocol.Operator
+	workers   []ProcessID
 
 	mutex     sync.Mutex
 	processes map[ProcessID]*Process
@@ -121,7 +123,7 @@ func (c *Cluster) StartAll(ctx context.Context) error {
 // WaitUntilReady waits until operator is caught up and in a quorum. It fails if
 // the operator's process exits first.
 func (c *Cluster) WaitUntilReady(ctx context.Context, operator int) error {
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, c.Network.Operators[operator-1].APIURL+"/readyz", nil)
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, c.GetOperator(operator).APIURL+"/readyz", nil)
 	if err != nil {
 		return err
 	}

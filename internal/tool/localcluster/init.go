@@ -115,6 +115,7 @@ func Open(ctx context.Context, options Options) (_ *Cluster, err error) {
 
 func (c *Cluster) loadNetwork(path string) (err error) {
 	if c.Network, err = protocol.LoadNetwork(path); err == nil {
+		c.operators = slices.Clip(c.Network.Operators)
 		c.workers, err = c.findWorkers()
 	}
 	return err
@@ -212,6 +213,7 @@ func (c *Cluster) createOperator(index int, hosts []string, port int, poolPorts 
 		APIURL:      "http://" + joinHostPort(hosts[0], port+apiPortOffset),
 		PeerAddress: joinHostPort(hosts[0], port+peerPortOffset),
 		Config:      config,
+		Network:     c.Network,
 	})
 	if err != nil {
 		return operator, err

@@ -56,7 +56,7 @@ func (c *Cluster) ListWorkers(operators ...int) []ProcessID {
 
 // ListProcesses returns all operators, each followed by its workers.
 func (c *Cluster) ListProcesses() (ids []ProcessID) {
-	for _, operator := range c.Network.Operators {
+	for _, operator := range c.operators {
 		ids = append(append(ids, ProcessID{Operator: operator.Index}), c.ListWorkers(operator.Index)...)
 	}
 	return ids
@@ -70,7 +70,7 @@ func formatWorkerName(worker int) string { return "worker-" + strconv.Itoa(worke
 
 // findWorkers returns the members that have a directory in the cluster.
 func (c *Cluster) findWorkers() (ids []ProcessID, err error) {
-	for _, operator := range c.Network.Operators {
+	for _, operator := range c.operators {
 		members, err := c.getMemberList(operator.Index).Read()
 		if err != nil {
 			return nil, err

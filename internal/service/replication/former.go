@@ -1,0 +1,100 @@
+package replication
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"net/http"
+	"strings"
+
+	"petrel.example/petrel/internal/peer/bulk"
+	"petrel.example/petrel/internal/platform/proxy"
+	"petrel.example/petrel/internal/platform/resumable"
+	"petrel.example/petrel/protocol"
+)
+
+// This file reads the archive of an operator that has left the roster. That is no peer, so it serves only the public API.
+
+// maxRoundDocumentSize bounds a round's header together with its timeline.
+const maxRoundDocumentSize = 4 << 20
+
+var formerClient = proxy.NewOperatorClient()
+
+func (s source) describeOperator() string {
+	if s.former != nil {
+		return fmt.Sprintf("former operator %q", s.former.Name)
+	}
+	return fmt.Sprintf("operator %d", s.peer)
+}
+
+// requestFormer returns the body of the answer for suffix, which follows the round in the path.
+func (s source) requestFormer(ctx context.Context, suffix, byteRange string) (io.ReadCloser, error) {
+	url := fmt.Sprintf("%s/v1/rounds/%d%s", strings.TrimRight(s.former.APIURL, "/"), s.round, suffix)
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
+	if err != nil {
+		return nil, err
+	}
+	expectedStatus := http.StatusOK
+	if byteRange != "" {
+		request.Header.Set("Range", "bytes="+byteRange)
+		expectedStatus = http.StatusPartialContent
+	}
+	response, err := formerClient.Do(request)
+	if err != nil {
+		return nil, fmt.Errorf("%w: %v", bulk.ErrSourceFailed, err)
+	} else if response.StatusCode != expectedStatus {
+		response.Body.Close()
+		return nil, fmt.Errorf("%w with status %d", bulk.ErrRefused, response.StatusCode)
+	}
+	return response.Body, nil
+}
+
+// readFormerFile is readPath for a file of the round. A header outlasts the transcript, and so has its own path.
+func (s source) readFormerFile(ctx context.Context, name string, maxSize int64) ([]byte, error) {
+	suffix := "/transcript/" + name
+	if name == protocol.HeaderFile {
+		suffix, maxSize = "", maxRoundDocumentSize
+	}
+	body, err := s.requestFormer(ctx, suffix, "")
+	if err != nil {
+		return nil, err
+	}
+	defer body.Close()
+	text, err := io.ReadAll(io.LimitReader(body, maxSize))
+	if err != nil || name != protocol.HeaderFile {
+		return text, err
+	}
+	var header protocol.SignedHeader
+	err = json.Unmarshal(text, &header)
+	return header.Encode(), err
+}
+
+// requestFormerPart is requestPart. The lists outlast the transcript too.
+func (s source) requestFormerPart(ctx context.Context, name string, target io.WriterAt, part resumable.Piece) error {
+	suffix := "/transcript/" + name
+	switch {
+	case part.Size == 0:
+		return nil
+	case name == protocol.InputsFile:
+		suffix = "/inputs"
+	case name == protocol.OutputsFile:
+		suffix = "/outputs?encoding=binary"
+	}
+	content := make([]byte, part.Size)
+	err := s.runRequest(ctx, func(ctx context.Context) error {
+		body, err := s.requestFormer(ctx, suffix, fmt.Sprintf("%d-%d", part.Offset, part.Offset+part.Size-1))
+		if err != nil {
+			return err
+		}
+		defer body.Close()
+		if _, err := io.ReadFull(body, content); err != nil {
+			return fmt.Errorf("%w: %v", bulk.ErrSourceFailed, err)
+		}
+		return nil
+	})
+	if err == nil {
+		_, err = target.WriteAt(content, part.Offset)
+	}
+	return err
+}
