@@ -101,4 +101,4 @@ and an operator uses its results only if it has seen that stall itself. A pool t
 | A twentieth of its uplink | 74.6, 31.1 | Over 180, 94.8 | 156.6, 68.2 |
 | A tenth of its cores | 59.8, 30.7 | Over 180, 93.5 | 109.6, 67.0 |
 
-An operator that serves only padding is [still open](bugs/withheld-list-in-large-round.md).
+An operator that serves only padding was [fixed later](large-round-failures.md).

@@ -1,6 +1,6 @@
-# An operator that serves only padding holds a large round past its deadline
+# An operator that serves only padding held a large round past its deadline
 
-Status: open
+Status: fixed
 
 In the simulation, one operator answers probes, signs its stage, and then sends no byte of its list. A firewall that blocks only its workers would do that.
 
@@ -13,9 +13,9 @@ In the simulation, one operator answers probes, signs its stage, and then sends 
 The operator passes the baseline and the diagnosis, so only its budget excludes it. At 600,000 rows the complaint came after 2.4 s, the witnesses waited 10 s for their relays,
 the fifth accuser waited about 11 s more for its turn at the origin, and the budget took 20 s. All of those grow with the list. Backoff keeps the operator out of the next rounds.
 
-We have not built either of these:
+Release 0.4.0 has it too: 152 s at 600,000 rows, and over 180 s at 2,000,000.
 
-- **Probing every worker** would find the firewall, but not an operator that withholds on purpose.
-- **A budget of three steps** in place of five would cover four lying sources, now that chunks are verified. By calculation it saves 24 s at 2,000,000 rows, which is too little, and it takes that margin from honest operators on busy hosts.
+**Fix.** An overdue file of which nothing arrives spends its origin's budget in one step, and a relay that sends nothing gets no time to queue.
+Those rounds now take 135 s at 2,000,000 rows, and 94 s at 6,000,000. [The journal](../large-round-failures.md#a-withheld-list) has the options. [Two such operators](several-withheld-lists.md) still miss the deadline.
 
-`TestLargeRoundSurvivesAnOperatorThatServesOnlyPadding` is expected to fail.
+The tests are the scenarios `operator serves only padding`.

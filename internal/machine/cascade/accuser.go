@@ -18,6 +18,13 @@ const (
 	minQuorumSpeedup = 3
 )
 
+// Without its input set, a shuffler cannot start, and neither can its successors. So its exclusion discards no work.
+// Without only its input list, it can shuffle but not sign, so it gets inputListTimeoutFactor times as long.
+const (
+	minInputTimeout        = 4 * time.Second
+	inputListTimeoutFactor = 3
+)
+
 // accuser signs this operator's accusations.
 type accuser struct {
 	*components
@@ -87,6 +94,8 @@ func (a *accuser) predictDelay(operator int) (delay float64, isSlow bool) {
 		return exclusion.ProvenDelay, true
 	case a.isUndersized(operator):
 		return 0, a.attempt.CountStages() == 0
+	case a.lacksInput(operator):
+		return 0, true
 	}
 	isPredicted := a.isStraggler(operator, a.number, a.input.RowCount) || a.blocked.Contains(operator)
 	return exclusion.PredictedDelay, isPredicted && !a.holdsProofOf(operator)
@@ -99,6 +108,18 @@ func (a *accuser) isUndersized(operator int) bool {
 	return rowTime > maxOwnRoundTime/time.Duration(max(a.input.RowCount, 1)) && rowTime/minQuorumSpeedup >= a.peers.GetRowTime()
 }
 
+// lacksInput reports whether the stage of operator waits for its input set or input list, long after this operator
+// has opened those of a large round. It is then behind on batches, for a time that nobody can predict.
+func (a *accuser) lacksInput(operator int) bool {
+	timeout := max(minInputTimeout, a.meter.GetQuorumShuffleTime(a.input.RowCount))
+	if hasInputSet := a.statuses.GetStatus(operator).Round != 0; hasInputSet {
+		timeout *= inputListTimeoutFactor
+	}
+	return a.input.RowCount >= minLongListRowCount && operator != a.env.Self && a.timing.Now.Since(0) > timeout &&
+		slices.Index(a.attempt.Order, operator) >= a.attempt.CountStages() &&
+		a.statuses.ListHolders(a.getInputFile(), a.input.List, []int{operator}) == nil
+}
+
 // leavesQuorum reports whether enough shufflers would remain without operator.
 func (a *accuser) leavesQuorum(operator int) bool {
 	lost := a.exclusions.GetExcluded() | a.silences.GetUnreachable() | a.env.SelectOperators(a.hasAccused)
@@ -107,13 +128,18 @@ func (a *accuser) leavesQuorum(operator int) bool {
 }
 
 // holdsProofOf reports whether, as far as this operator knows, no more is needed of operator to verify a chain.
-// An earlier chain may lack a quorum of sharers, so it counts only until operator has been charged one turn.
+// An earlier chain may lack a quorum of sharers, and a peer may announce a file that it does not serve. So those
+// count only until operator has been charged one turn.
 func (a *accuser) holdsProofOf(operator int) bool {
-	if current := a.attempt.GetChain(); current != nil && a.verifier.listHeldProvers(current).Contains(operator) {
+	current := a.attempt.GetChain()
+	if current != nil && a.verifier.listHeldProvers(current).Contains(operator) {
 		return true
 	}
 	return a.delays.GetCharge(operator) <= a.timing.GetTurn() && slices.ContainsFunc(a.log.ListChains(),
 		func(c *recordlog.Chain) bool {
+			if c == current && a.input.RowCount >= minLongListRowCount {
+				return a.verifier.listAvailableProvers(c).Contains(operator)
+			}
 			return a.verifier.isViable(c) && a.verifier.listHeldProvers(c).Len() == c.Position
 		})
 }

@@ -4,6 +4,8 @@ import (
 	"testing"
 	"time"
 
+	"petrel.example/petrel/internal/machine"
+	"petrel.example/petrel/internal/machine/cascade/gossip"
 	"petrel.example/petrel/internal/machine/cascade/job"
 	"petrel.example/petrel/internal/machine/cascade/timing"
 	"petrel.example/petrel/internal/machine/cascade/workspace"
@@ -79,6 +81,7 @@ func TestSilenceIsToleratedInProportionToTheAttemptsWork(t *testing.T) {
 	} {
 		r := newFixture().decideRound(test.rowCount)
 		r.finishInput()
+		r.announceInputList(5)
 		r.runFor(test.attemptAge)
 		r.fixture.suspected.Add(5)
 		r.fixture.idleTimes[5] = test.pause
@@ -89,9 +92,32 @@ func TestSilenceIsToleratedInProportionToTheAttemptsWork(t *testing.T) {
 	}
 }
 
+func TestOperatorWithoutInputIsAccusedInALargeRound(t *testing.T) {
+	const hasList, hasSet, hasNothing = 3, 4, 5
+	for rowCount, expected := range map[int][]machine.OperatorSet{
+		60_000:    {0, 0, 0},
+		2_000_000: {0, machine.NewOperatorSet(hasNothing), machine.NewOperatorSet(hasSet, hasNothing)},
+	} {
+		r := newFixture().decideRound(rowCount)
+		r.finishInput()
+		for _, peer := range []int{2, hasList, 6, 7, 8, 9} {
+			r.announceInputList(peer)
+		}
+		r.fixture.HandleMessage(hasSet, gossip.Status{Round: testRound})
+		for index, duration := range []time.Duration{minInputTimeout, time.Second, 2 * minInputTimeout} {
+			r.runFor(duration)
+			accused := r.env.SelectOperators(r.accuser.hasAccused) & machine.NewOperatorSet(hasList, hasSet, hasNothing)
+			if accused != expected[index] {
+				t.Errorf("rowCount %d, after %v: accused %09b, expected %09b", rowCount, r.env.Uptime, accused, expected[index])
+			}
+		}
+	}
+}
+
 func TestOperatorThatReportsAFaultIsNotAwaited(t *testing.T) {
 	r := newFixture().decideRound(2_000_000)
 	r.finishInput()
+	r.announceInputList(5)
 	r.runFor(12 * time.Second)
 	r.fixture.suspected.Add(5)
 	r.fixture.faulty.Add(5)

@@ -7,6 +7,7 @@ import (
 	"petrel.example/petrel/internal/machine"
 	"petrel.example/petrel/internal/machine/cascade/exclusion"
 	"petrel.example/petrel/internal/machine/cascade/gate"
+	"petrel.example/petrel/internal/machine/cascade/gossip"
 	"petrel.example/petrel/internal/machine/cascade/job"
 	"petrel.example/petrel/internal/machine/cascade/recordlog"
 	"petrel.example/petrel/internal/machine/cascade/timing"
@@ -152,6 +153,11 @@ func (r *testRun) finishTask(kind workspace.TaskKind, file job.File, hashes ...p
 func (r *testRun) finishInput() {
 	r.finishTask(workspace.OpenTask, r.getInputFile(), decidedInput.List)
 	r.finishTask(workspace.PreloadTask, r.getInputFile())
+}
+
+func (r *testRun) announceInputList(peer int) {
+	r.fixture.HandleMessage(peer, gossip.Status{Round: testRound,
+		Files: []workspace.HeldFile{workspace.NewHeldFile(r.getInputFile(), decidedInput.List)}})
 }
 
 // finishShuffle supplies the predecessor's list, and completes the operator's own shuffle.

@@ -113,12 +113,13 @@ func (p *pacer) getStopTimeout() time.Duration {
 
 // getPauseAllowance returns exclusion.SilenceLimits.PauseAllowance. Slow or shared processors can keep a process from
 // running. And an exclusion discards the attempt's work, so a large round waits in proportion to that work.
+// The time of earlier attempts is deducted, so that crashes in turn do not each cost that wait.
 func (p *pacer) getPauseAllowance() time.Duration {
 	allowance := p.meter.GetQuorumShuffleTime(measurement.MeasuredRowCount)
 	if p.attempt.Order == nil {
 		return allowance
 	}
-	restartCost := p.timing.Now.Since(p.attempt.StartedAt)
+	restartCost := p.timing.Now.Since(p.attempt.StartedAt) - p.attempt.StartedAt.Since(0)
 	return max(allowance, min(restartCost/restartCostDivisor, p.timing.Step, maxRestartAllowance))
 }
 
@@ -136,6 +137,6 @@ func (p *pacer) applyDiagnosis() {
 			p.delays.AddDelay(peer, exclusion.ProvenDelay)
 		}
 		p.delays.MarkInterrupted(slow) // So that each is added once.
-		p.silences.AddUnreachable(slow)
+		p.silences.AddDiagnosedPeers(slow)
 	}
 }

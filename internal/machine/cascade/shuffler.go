@@ -159,6 +159,10 @@ func (s *shuffler) planOwnProof(c *recordlog.Chain, own *recordlog.LinkedStage) 
 		}
 		for _, file := range t.Outputs {
 			s.work.OfferFile(file, job.UrgencyProof, s.attempt.Predecessors...)
+			// Until one peer has a whole copy, the loss of this operator discards every proof of c.
+			if s.input.RowCount >= minLongListRowCount && file != spec.Hint {
+				s.work.OfferFile(file, job.UrgencyLastList, c.Order[own.Position%len(c.Order)])
+			}
 		}
 		return spec
 	})

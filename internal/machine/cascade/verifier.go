@@ -60,32 +60,23 @@ func (v *verifier) isViable(c *recordlog.Chain) bool {
 }
 
 // listHeldProvers returns the shufflers of c all of whose files are held.
-func (v *verifier) listHeldProvers(c *recordlog.Chain) (provers machine.OperatorSet) {
-	isMissing := func(d recordlog.SignedFile) bool { return d.Hash.IsZero() || v.work.GetHash(d.File) != d.Hash }
-	for index, s := range c.Lineage {
-		if !slices.ContainsFunc(c.ListProofFiles(index), isMissing) &&
-			(s != c.LinkedStage || v.work.GetHash(c.GetFile(job.ListFile)) == c.OutputList) {
-			provers.Add(s.Operator)
-		}
-	}
-	return provers
+func (v *verifier) listHeldProvers(c *recordlog.Chain) machine.OperatorSet {
+	return c.SelectProvers(func(d recordlog.SignedFile) bool { return v.work.GetHash(d.File) == d.Hash })
 }
 
 // hasLostFile reports whether no reachable operator has some file of the proofs of c. Verifying the other proofs
 // would only take the cores from the attempt that replaces c.
 func (v *verifier) hasLostFile(c *recordlog.Chain) bool {
-	unreachable := v.silences.GetUnreachable()
-	isLost := func(d recordlog.SignedFile) bool {
+	// An excluded prover can be back without its files, as after the loss of a worker.
+	return machine.NewOperatorSet(c.Order...)&(v.silences.GetUnreachable()|v.attempt.Excluded)&^v.listAvailableProvers(c) != 0
+}
+
+// listAvailableProvers returns the shufflers of c each of whose files is held here, or announced by a reachable peer.
+func (v *verifier) listAvailableProvers(c *recordlog.Chain) machine.OperatorSet {
+	return c.SelectProvers(func(d recordlog.SignedFile) bool {
 		holders := machine.NewOperatorSet(v.statuses.ListHolders(d.File, d.Hash, v.attempt.Predecessors)...)
-		return v.work.GetHash(d.File) != d.Hash && holders&^unreachable == 0
-	}
-	for index, s := range c.Lineage {
-		// An excluded prover can be back without its files, as after the loss of a worker.
-		if (unreachable | v.attempt.Excluded).Contains(s.Operator) && slices.ContainsFunc(c.ListProofFiles(index), isLost) {
-			return true
-		}
-	}
-	return false
+		return v.work.GetHash(d.File) == d.Hash || holders&^v.silences.GetUnreachable() != 0
+	})
 }
 
 // planChain fetches and verifies c, and decrypts it once its gate is open.
@@ -97,10 +88,16 @@ func (v *verifier) planChain(c *recordlog.Chain) {
 		d.IsOptional = c != v.attempt.GetChain() || isBehindList
 		return v.downloads.Request(d)
 	}
+	if v.openRun(c).verified == nil && !v.openRun(c).isRejected && c != v.attempt.GetChain() && v.hasLostFile(c) {
+		return
+	}
 	isListHeld, heldProvers := requestFile(v.relays.NewLastListDownload(c)) == sources.Held, v.listHeldProvers(c)
 	for index, s := range c.Lineage {
 		for _, d := range c.ListProofFiles(index) {
-			requestFile(transfer.NewSignedDownload(d))
+			isHeld := requestFile(transfer.NewSignedDownload(d)) == sources.Held
+			if isHeld && v.input.RowCount >= minLongListRowCount && v.silences.GetUnreachable().Contains(s.Operator) {
+				v.work.OfferFile(d.File, job.UrgencyProof, v.attempt.Predecessors...) // This may be the only copy.
+			}
 			if d.File.Kind == job.ColumnBFile && !v.work.IsProving() {
 				v.work.PlanPreload(d.File)
 			}
@@ -113,7 +110,7 @@ func (v *verifier) planChain(c *recordlog.Chain) {
 	if run.verified == nil && !run.isRejected { // Nobody waits for the hint, and nobody is blamed for it.
 		v.downloads.RequestFromProducer(c.GetHintFile())
 	}
-	if !isListHeld || run.isRejected || run.verified == nil && c != v.attempt.GetChain() && v.hasLostFile(c) {
+	if !isListHeld || run.isRejected {
 		return
 	}
 	v.timeline.Record(timeline.EventListReceived, c.Operator, c.StageID)

@@ -69,9 +69,12 @@ func (w *waiter) awaitFile(d transfer.Download) bool {
 		w.work.OfferFile(d.File, job.UrgencyLateCopy, w.attempt.Order...)
 	}
 	state := w.downloads.Request(d)
-	if state == sources.Overdue {
+	switch {
+	case state == sources.Overdue && w.downloads.IsStalled(d.File):
+		w.delays.AwaitWithheldFile(d.Origin)
+	case state == sources.Overdue:
 		w.delays.AwaitOverdueWork(d.Origin)
-	} else if state == sources.Wrong {
+	case state == sources.Wrong:
 		w.accuser.accuse(d.Origin, exclusion.ProvenDelay)
 	}
 	return state == sources.Held

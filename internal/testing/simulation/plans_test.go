@@ -103,12 +103,12 @@ func TestScenarios(t *testing.T) {
 	}
 }
 
-func TestLargeRoundSurvivesAnOperatorThatServesOnlyPadding(t *testing.T) {
+func TestLargeRoundSurvivesTwoOperatorsThatServeOnlyPadding(t *testing.T) {
 	if testing.Short() {
 		t.Skip("runs only without -short")
 	}
 	t.Parallel()
 	outcome := simulator.RunPlan(parseJSON[simulator.Plan](t, `{"Seed":1,"RoundCount":1,"RowCount":2000000,"Faults":[
-		{"Kind":"delayUploads","Actors":"5","Peers":"123456789","Subjects":["list","honestFiles"],"Amount":400,"Round":1}]}`))
-	knownbug.ExpectFailure(t, "withheld-list-in-large-round", "expected publication by a quorum", outcome.Err)
+		{"Kind":"delayUploads","Actors":"58","Peers":"123456789","Subjects":["list","honestFiles"],"Amount":400,"Round":1}]}`))
+	knownbug.ExpectFailure(t, "several-withheld-lists", "expected publication by a quorum", outcome.Err)
 }

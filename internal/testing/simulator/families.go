@@ -107,8 +107,11 @@ var Families = []Family{
 	{Name: "disputing-liars", MaxFromDecision: maxDisputeDelay, IsExpensive: true, drawExtraFault: (*planner).drawAnyTactic, draw: (*planner).addDisputingLiars},
 }
 
-// FindFamily returns the member of Families with name.
+// FindFamily returns the member of Families with name. A plan without a name has only the bound as its goal.
 func FindFamily(name string) Family {
+	if name == "" {
+		return Family{}
+	}
 	return Families[slices.IndexFunc(Families, func(f Family) bool { return f.Name == name })]
 }
 

@@ -51,6 +51,8 @@ type waitKey struct {
 type wait struct {
 	waitKey
 	allowance time.Duration
+	// isWithheld charges the peer its whole budget within timing.Timing.GetShortBudget.
+	isWithheld bool
 }
 
 type waitTotal struct {
@@ -160,11 +162,16 @@ func (d *Delays) EndWaits() { d.waits = d.waits[:0] }
 
 // AwaitWork says that the round cannot advance without the work of peer that scope names.
 func (d *Delays) AwaitWork(peer int, scope protocol.Hash, allowance time.Duration) {
-	d.waits = append(d.waits, wait{waitKey{peer, scope}, allowance})
+	d.waits = append(d.waits, wait{waitKey: waitKey{peer, scope}, allowance: allowance})
 }
 
 // AwaitOverdueWork is AwaitWork with no allowance left.
 func (d *Delays) AwaitOverdueWork(peer int) { d.AwaitWork(peer, protocol.Hash{}, 0) }
+
+// AwaitWithheldFile is AwaitOverdueWork for the origin of a file of which nothing arrives.
+func (d *Delays) AwaitWithheldFile(origin int) {
+	d.waits = append(d.waits, wait{waitKey: waitKey{peer: origin}, isWithheld: true})
+}
 
 // ChargeWaits charges each peer outside exempt once for elapsed, however many of its waits run at the same time.
 // It charges nobody while more operators are late than can be faulty, since a quorum needs that time.
@@ -177,7 +184,11 @@ func (d *Delays) ChargeWaits(elapsed time.Duration, exempt machine.OperatorSet) 
 		total := d.waitTotals[w.waitKey]
 		total.waited += elapsed
 		if excess := total.waited - w.allowance; excess > total.excess {
-			increases[w.peer] = max(increases[w.peer], min(elapsed, excess-total.excess))
+			increase := min(elapsed, excess-total.excess)
+			if w.isWithheld {
+				increase = time.Duration(float64(increase) * (float64(d.timing.GetBudget()) / float64(d.timing.GetShortBudget())))
+			}
+			increases[w.peer] = max(increases[w.peer], increase)
 			total.excess = excess
 		}
 		d.waitTotals[w.waitKey] = total

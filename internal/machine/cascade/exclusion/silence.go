@@ -46,7 +46,8 @@ type Silences struct {
 
 	limits      SilenceLimits
 	unreachable machine.OperatorSet
-	outageTimes []time.Duration // By roster index: how long the peer has been unreachable in this epoch.
+	diagnosed   machine.OperatorSet // They count as unreachable, but have not paused.
+	outageTimes []time.Duration     // By roster index: how long the peer has been unreachable in this epoch.
 	// falselyAccused have stayed reachable although they lacked only one accuser. A delay
 	// of their heartbeats at one honest operator must not exclude them, so only their budgets count.
 	falselyAccused machine.OperatorSet
@@ -61,7 +62,7 @@ func NewSilences(exclusions *Set, roundTiming *timing.Timing, detector FailureDe
 
 // Update chooses the unreachable operators.
 func (s *Silences) Update(limits SilenceLimits) {
-	s.limits, s.unreachable = limits, s.env.SelectOperators(s.detector.IsSuspected)
+	s.limits, s.unreachable, s.diagnosed = limits, s.env.SelectOperators(s.detector.IsSuspected), 0
 	if limits.StopTimeout == 0 {
 		return
 	}
@@ -87,8 +88,11 @@ func (s *Silences) GetUnusableSources() machine.OperatorSet {
 	return unusable
 }
 
-// AddUnreachable treats peers as silent until the next Update.
-func (s *Silences) AddUnreachable(peers machine.OperatorSet) { s.unreachable |= peers }
+// AddDiagnosedPeers treats peers as silent until the next Update.
+func (s *Silences) AddDiagnosedPeers(peers machine.OperatorSet) {
+	s.diagnosed |= peers &^ s.unreachable
+	s.unreachable |= peers
+}
 
 // GetUnreachable includes this operator while it cannot finish a round.
 func (s *Silences) GetUnreachable() machine.OperatorSet { return s.unreachable }
@@ -130,7 +134,8 @@ func (s *Silences) GetAwaited() (awaited machine.OperatorSet) {
 	allowance := min(epoch%2*epoch*minOutageAllowance, maxOutageAllowance)
 	for peer := range (s.unreachable & s.env.GetPeers()).All() {
 		silence := max(s.detector.GetIdleTime(peer), s.detector.GetTimeout()+s.outageTimes[peer])
-		mayBePaused := silence < min(s.limits.PauseAllowance, MaxPauseAllowance) && !s.detector.ReportsFault(peer)
+		mayBePaused := silence < min(s.limits.PauseAllowance, MaxPauseAllowance) && !s.detector.ReportsFault(peer) &&
+			!s.diagnosed.Contains(peer)
 		if s.outageTimes[peer] < allowance || mayBePaused {
 			awaited.Add(peer)
 		}

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"slices"
 
+	"petrel.example/petrel/internal/machine"
 	"petrel.example/petrel/internal/machine/cascade/job"
 	"petrel.example/petrel/internal/roundrecord"
 	"petrel.example/petrel/protocol"
@@ -148,6 +149,19 @@ func (c *Chain) ListProofFiles(index int) []SignedFile {
 		return files[:1]
 	}
 	return files
+}
+
+// SelectProvers returns the shufflers whose proof is signed, and all of whose files satisfy isPresent.
+// The last list is a file of the last shuffler.
+func (c *Chain) SelectProvers(isPresent func(SignedFile) bool) (provers machine.OperatorSet) {
+	isMissing := func(file SignedFile) bool { return file.Hash.IsZero() || !isPresent(file) }
+	for index, s := range c.Lineage {
+		if !slices.ContainsFunc(c.ListProofFiles(index), isMissing) &&
+			(s != c.LinkedStage || isPresent(SignedFile{c.GetFile(job.ListFile), c.OutputList})) {
+			provers.Add(s.Operator)
+		}
+	}
+	return provers
 }
 
 // listProjectionFiles returns the columns A and B of the output projection at index, which is not the last.

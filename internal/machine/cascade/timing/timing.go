@@ -18,6 +18,8 @@ const (
 	MinRateFraction = 2.0 / 3
 	// minBudgetTurnCount keeps the budgets of a small roster long enough for a busy machine.
 	minBudgetTurnCount = 5
+	// minShortBudget exceeds the whole budget of a small round, and the pauses of a busy machine.
+	minShortBudget = 10 * time.Second
 )
 
 // Timing holds the clock and the durations of a round.
@@ -60,6 +62,12 @@ func (t Timing) GetTurn() time.Duration { return t.Step + t.Stall }
 // GetBudget lets an honest shuffler try every faulty source, and then an honest one.
 func (t Timing) GetBudget() time.Duration {
 	return time.Duration(max(t.MaxFaultCount+1, minBudgetTurnCount)) * t.GetTurn()
+}
+
+// GetShortBudget replaces GetBudget for a delay that no faulty source explains. Five turns of a large round would
+// cost more than a new attempt, and miss the deadline.
+func (t Timing) GetShortBudget() time.Duration {
+	return min(t.GetBudget(), max(t.GetTurn(), minShortBudget))
 }
 
 // GetQueueTime returns how long a sender may need for the other recipients of a broadcast file.

@@ -66,11 +66,15 @@ func (l *Downloader) AdvanceTime(unreachable, excluded machine.OperatorSet) {
 	}
 	unreachable.Add(l.Env.Self)
 	l.selector.Advance(l.Env.Uptime, sources.Timing{Transfer: t.Step, Queue: t.GetQueueTime(), Stall: t.Stall,
-		ListCopy: t.GetBroadcastTime(1), ListBroadcast: t.GetBroadcastTime(copyCount), IsLate: t.IsLate}, unreachable)
+		ListCopy: t.GetBroadcastTime(1), ListBroadcast: t.GetBroadcastTime(copyCount), IsLate: t.IsLate},
+		unreachable, excluded)
 }
 
 // GetFailedPeers returns the operators that are unreachable, or whose delay as a source has reached the stall timeout.
 func (l *Downloader) GetFailedPeers() machine.OperatorSet { return l.selector.GetFailedPeers() }
+
+// IsStalled is sources.Selector.IsStalled.
+func (l *Downloader) IsStalled(file job.File) bool { return l.selector.IsStalled(file) }
 
 // listEligibleHolders returns the peers that may be asked for another operator's file, in order of preference.
 // An excluded operator can be the only honest holder. It then accuses nobody, so a late round asks it in the end.

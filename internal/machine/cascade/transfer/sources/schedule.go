@@ -48,9 +48,19 @@ func (s *Selector[File]) GetState(file File, hash protocol.Hash, origin int) Sta
 	return Pending
 }
 
+// IsStalled is true for the fraction of the time by which file arrives below the rate of a broadcast.
+func (s *Selector[File]) IsStalled(file File) bool {
+	d := s.downloads[file]
+	return d != nil && s.now > d.flowsUntil
+}
+
 func (s *Selector[File]) isSourceBehind(d *download) bool {
 	isQueued := d.usesRelay() || d.IsBroadcast && d.source == d.Origin
-	return d.source != 0 && d.isDue() && (d.source == d.brokenSource || s.isBehind(d, d.assigned, isQueued, d.source))
+	// A relay passes on the bytes as they arrive, so it has no queue before its first ones.
+	isStalledRelay := d.usesRelay() && s.timing.Transfer >= MinCostlyTransfer &&
+		s.now > max(d.assigned.time, d.flowsUntil)+s.timing.Transfer
+	return d.source != 0 && d.isDue() &&
+		(d.source == d.brokenSource || isStalledRelay || s.isBehind(d, d.assigned, isQueued, d.source))
 }
 
 // getQueueTime returns the time for the earlier copies of d. The last copy is due after Timing.ListBroadcast.

@@ -61,6 +61,8 @@ type download struct {
 	avoidsRelay     bool                // A relay may have passed on wrong bytes of this file.
 	due             start               // Of the schedule of the whole file.
 	fraction        float64             // Of the file that is held.
+	// flowsUntil is the time until which the latest bytes would have lasted at the rate of a broadcast.
+	flowsUntil time.Duration
 
 	source       int
 	assigned     start // Of the source's schedule.
@@ -95,8 +97,8 @@ type Selector[File comparable] struct {
 	// relayDelay is the total delay of all relays. delayedRelay added to it last.
 	relayDelay   time.Duration
 	delayedRelay int
-	// onceUnreachable lets each operator explain the delay of other relays only once.
-	onceUnreachable machine.OperatorSet
+	// onceLost lets each operator explain the delay of other relays only once.
+	onceLost machine.OperatorSet
 }
 
 // New returns a selector that has no downloads.
@@ -105,7 +107,7 @@ func New[File comparable](operatorCount int) *Selector[File] {
 }
 
 // Advance adds the time since its last call to the delay of each source that is behind.
-func (s *Selector[File]) Advance(now time.Duration, timing Timing, unreachable machine.OperatorSet) {
+func (s *Selector[File]) Advance(now time.Duration, timing Timing, unreachable, excluded machine.OperatorSet) {
 	var lateSources machine.OperatorSet
 	lateRelay := 0
 	s.listOrigins = 0
@@ -132,10 +134,14 @@ func (s *Selector[File]) Advance(now time.Duration, timing Timing, unreachable m
 		s.relayDelay, s.delayedRelay = s.relayDelay+now-s.now, lateRelay
 	}
 	// A lost operator stalls every relay after it. The cause is then known, and the ring closes around it.
-	if unreachable.Contains(s.delayedRelay) || unreachable&^s.onceUnreachable != 0 && s.relayDelay < wrongContentDelay {
+	lost := unreachable
+	if timing.Transfer >= MinCostlyTransfer {
+		lost |= excluded
+	}
+	if unreachable.Contains(s.delayedRelay) || lost&^s.onceLost != 0 && s.relayDelay < wrongContentDelay {
 		s.relayDelay, s.delayedRelay = 0, 0
 	}
-	s.onceUnreachable |= unreachable
+	s.onceLost |= lost
 	s.now, s.timing, s.unreachable = now, timing, unreachable
 }
 
@@ -250,6 +256,9 @@ func (s *Selector[File]) Prune() {
 // ObserveProgress records that fraction of file is held.
 func (s *Selector[File]) ObserveProgress(file File, fraction float64) {
 	if d := s.downloads[file]; d != nil {
+		if duration := time.Duration((fraction - d.fraction) * float64(s.getBroadcastTime(d))); duration > 0 {
+			d.flowsUntil = min(max(d.flowsUntil, s.now)+duration, s.now+s.timing.Stall)
+		}
 		d.fraction, d.brokenSource = fraction, 0
 	}
 }

@@ -20,13 +20,13 @@ type fixture struct {
 
 func newFixture() *fixture {
 	f := &fixture{Selector: New[string](9)}
-	f.Advance(0, testTiming, 0)
+	f.Advance(0, testTiming, 0, 0)
 	return f
 }
 
 // fetchFor requests only file for duration, and returns its sources in order. The file grows by rate each second.
 func (f *fixture) fetchFor(duration time.Duration, file string, request Request, rate float64) (chosen []int) {
-	for start := f.now; f.now < start+duration; f.Advance(f.now+timeStep, testTiming, f.unreachable) {
+	for start := f.now; f.now < start+duration; f.Advance(f.now+timeStep, testTiming, f.unreachable, 0) {
 		chosen = append(chosen, f.ChooseSource(file, request))
 		f.ObserveProgress(file, rate*(f.now-start).Seconds())
 		f.Prune()
@@ -75,7 +75,7 @@ func TestTurnsGrowIfAllSourcesAreSlow(t *testing.T) {
 
 func TestStalledRelayIsNotBlamed(t *testing.T) {
 	f, request := newFixture(), Request{Hash: protocol.Hash{1}, Origin: 2, Relay: 5, IsBroadcast: true}
-	expectSources(t, f.fetchFor(4*time.Second, "first", request, 0), 5, 2)
+	expectSources(t, f.fetchFor(4*time.Second, "first", request, 0.001), 5, 2)
 	if state := f.GetState("first", request.Hash, 2); state != Pending || f.GetFailedPeers() != 0 {
 		t.Errorf("state %d and failed peers %09b, expected no blame", state, f.GetFailedPeers())
 	}
@@ -110,7 +110,7 @@ func TestNextSourceGetsOnlyTheTimeForTheRest(t *testing.T) {
 	f := newFixture()
 	for f.ChooseSource("list", signedRequest) != 4 {
 		f.ObserveProgress("list", 0.99)
-		f.Advance(f.now+timeStep, testTiming, 0)
+		f.Advance(f.now+timeStep, testTiming, 0, 0)
 	}
 	if limit := testTiming.Transfer + 2*testTiming.Stall + 10*timeStep; f.now > limit {
 		t.Errorf("two sources withheld the last byte for %v, expected at most %v", f.now, limit)
@@ -121,10 +121,10 @@ func TestOnlyALastingErrorFailsASource(t *testing.T) {
 	f := newFixture()
 	f.fetchFor(timeStep, "list", signedRequest, 0)
 	f.ObserveError("list", signedRequest)
-	if f.Advance(f.now+timeStep, testTiming, 0); f.GetFailedPeers() != 0 {
+	if f.Advance(f.now+timeStep, testTiming, 0, 0); f.GetFailedPeers() != 0 {
 		t.Error("one error has failed the source")
 	}
-	f.Advance(f.now+testTiming.Stall, testTiming, 0)
+	f.Advance(f.now+testTiming.Stall, testTiming, 0, 0)
 	expectSources(t, []int{f.ChooseSource("list", signedRequest)}, 3)
 }
 
@@ -200,7 +200,7 @@ func TestOnlyHolderHasTimeToSendEveryCopy(t *testing.T) {
 	f, request := newFixture(), signedRequest
 	request.IsBroadcast, request.IsList = true, true
 	f.unreachable.Add(2)
-	f.Advance(0, testTiming, f.unreachable)
+	f.Advance(0, testTiming, f.unreachable, 0)
 	expectSources(t, f.fetchFor(testTiming.ListBroadcast*9/10, "list", request, 1.05/testTiming.ListBroadcast.Seconds()), 3)
 }
 
@@ -208,7 +208,7 @@ func TestLyingHolderWastesHalfATransferAndOneStall(t *testing.T) {
 	f, request := newFixture(), signedRequest
 	request.IsBroadcast, request.IsList = true, true
 	f.unreachable.Add(2)
-	f.Advance(0, testTiming, f.unreachable)
+	f.Advance(0, testTiming, f.unreachable, 0)
 	expectSources(t, f.fetchFor(testTiming.Transfer/2+testTiming.Stall+3*timeStep, "list", request, 0), 3, 4)
 }
 
@@ -218,7 +218,7 @@ func TestHolderThatWasUnreachableDuringItsTurnStaysFailed(t *testing.T) {
 		f.unreachable.Add(peer)
 		f.fetchFor(2*timeStep, "list", signedRequest, 0)
 	}
-	if f.Advance(f.now, testTiming, 0); !slices.Equal(slices.Collect(f.GetFailedPeers().All()), []int{3}) {
+	if f.Advance(f.now, testTiming, 0, 0); !slices.Equal(slices.Collect(f.GetFailedPeers().All()), []int{3}) {
 		t.Errorf("failed peers %09b, expected only holder 3", f.GetFailedPeers())
 	}
 }
@@ -228,4 +228,42 @@ func TestFileWithWrongRelayedBytesIsNotRelayedAgain(t *testing.T) {
 	expectSources(t, f.fetchFor(timeStep, "list", request, 0), 5)
 	f.ObserveMismatch("list", request, machine.NewOperatorSet(5))
 	expectSources(t, f.fetchFor(timeStep, "list", request, 0), 2)
+}
+
+func TestRelayWithoutBytesGetsNoQueueTime(t *testing.T) {
+	request, duration := Request{Hash: protocol.Hash{1}, Origin: 2, Relay: 3, IsBroadcast: true, IsList: true}, 2*time.Second
+	f := newFixture()
+	expectSources(t, f.fetchFor(duration, "list", request, 0), 3, 2)
+	if state := f.GetState("list", request.Hash, 2); state != Pending || f.GetFailedPeers() != 0 {
+		t.Errorf("state %d and failed peers %09b, expected no blame", state, f.GetFailedPeers())
+	}
+	expectSources(t, newFixture().fetchFor(duration, "list", request, 0.01), 3)
+}
+
+func TestFileIsStalledInProportionToItsMissingRate(t *testing.T) {
+	request, broadcastRate := Request{Hash: protocol.Hash{1}, Origin: 2, IsList: true}, 1/testTiming.ListBroadcast.Seconds()
+	for relativeRate, expectedCount := range map[float64]int{0: 100, 0.5: 50, 1.1: 0} {
+		f, stalledCount := newFixture(), 0
+		f.ChooseSource("list", request)
+		for step := range 100 {
+			if step%10 == 0 {
+				f.ObserveProgress("list", relativeRate*broadcastRate*(f.now+10*timeStep).Seconds())
+			}
+			if f.Advance(f.now+timeStep, testTiming, 0, 0); f.IsStalled("list") {
+				stalledCount++
+			}
+		}
+		if stalledCount < expectedCount || stalledCount > expectedCount+10 {
+			t.Errorf("relativeRate %v: stalled in %d of 100 steps, expected %d", relativeRate, stalledCount, expectedCount)
+		}
+	}
+}
+
+func TestExclusionRestoresRelaysOnce(t *testing.T) {
+	f, request := newFixture(), Request{Hash: protocol.Hash{1}, Origin: 2, Relay: 3, IsBroadcast: true, IsList: true}
+	expectSources(t, f.fetchFor(2*time.Second, "first", request, 0), 3, 2)
+	f.Advance(f.now, testTiming, 0, machine.NewOperatorSet(5))
+	expectSources(t, f.fetchFor(2*time.Second, "second", request, 0), 3, 2)
+	f.Advance(f.now, testTiming, 0, machine.NewOperatorSet(5))
+	expectSources(t, f.fetchFor(timeStep, "third", request, 0), 2)
 }
