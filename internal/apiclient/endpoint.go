@@ -58,6 +58,9 @@ func fetchJSON[T any](ctx context.Context, e *Endpoint, request fetch.Request) (
 	if err != nil {
 		return nil, err
 	}
+	if document := new(T); parseCompactJSON(body, document) {
+		return document, nil
+	}
 	return fetch.DecodeDocument[T](body, request.MaxSize)
 }
 

@@ -19,12 +19,8 @@ func AskAny[T any](ctx context.Context, roster *Roster, plan Plan, attempt Attem
 		plan.HedgeDelay = cmp.Or(plan.GetEntryDelay(g.states[0].endpoint), plan.HedgeDelay)
 	}
 	retryDeadline := time.Now().Add(cmp.Or(plan.RetryTimeout, roster.RetryTimeout))
-	timer := time.NewTimer(0)
-	defer timer.Stop()
 	// An answer that trickles can outlast any deadline, so it is not awaited for long once a quorum has failed.
 	trickleDeadline := retryDeadline.Add(fetch.StallTimeout)
-	trickleTimer := time.NewTimer(time.Until(trickleDeadline))
-	defer trickleTimer.Stop()
 	hasHedgeSlot, minDelay := false, time.Duration(0)
 	// An attempt at a silent operator is no load, so leaving it is failover and needs no slot.
 	isInProgress := func(state attemptState) bool {
@@ -34,16 +30,25 @@ func AskAny[T any](ctx context.Context, roster *Roster, plan Plan, attempt Attem
 	isStartedBeforeDeadline := func(state attemptState) bool {
 		return state.isRunning && state.startedAt.Before(retryDeadline)
 	}
+	// Thousands of overdue requests would otherwise saturate a client with their rechecks.
+	recheckInterval := hedgeRecheckInterval
+	if ctx.Err() == nil {
+		g.startAttempt(&g.states[0])
+	}
 	for {
 		if plan.LongPollUntil.IsZero() && !plan.isExhaustive && !time.Now().Before(trickleDeadline) &&
 			g.countFailures() >= roster.Quorum {
 			return value, g.newError(context.DeadlineExceeded)
 		}
-		timer.Stop()
+		// Each pass has a new timer, because resetting a pending one makes the runtime scan all timers of a processor.
+		var isDue, hasTrickled <-chan time.Time
+		if g.countFailures() >= roster.Quorum && time.Now().Before(trickleDeadline) {
+			hasTrickled = time.After(time.Until(trickleDeadline))
+		}
 		next, startAt := g.scheduleAttempt(plan)
 		if next != nil && (next.err == nil || next.retryAt.Before(retryDeadline) || !plan.LongPollUntil.IsZero() ||
 			slices.ContainsFunc(g.states, isStartedBeforeDeadline)) {
-			timer.Reset(max(time.Until(startAt), minDelay))
+			isDue = time.After(max(time.Until(startAt), minDelay))
 		} else if !slices.ContainsFunc(g.states, func(state attemptState) bool { return state.isRunning }) {
 			return value, g.newError(context.DeadlineExceeded)
 		}
@@ -51,8 +56,8 @@ func AskAny[T any](ctx context.Context, roster *Roster, plan Plan, attempt Attem
 		select {
 		case <-ctx.Done():
 			return value, g.newError(ctx.Err())
-		case <-trickleTimer.C:
-		case <-timer.C:
+		case <-hasTrickled:
+		case <-isDue:
 			if plan.IsLinkSaturated != nil && plan.IsLinkSaturated() &&
 				slices.ContainsFunc(g.states, func(state attemptState) bool {
 					return state.isRunning
@@ -72,7 +77,7 @@ func AskAny[T any](ctx context.Context, roster *Roster, plan Plan, attempt Attem
 					if plan.Credit != nil {
 						g.markSlowOperators(time.Now(), func(h *Health) { h.suspendFor(plan.HedgeDelay) })
 					}
-					minDelay = hedgeRecheckInterval
+					minDelay, recheckInterval = recheckInterval, max(min(2*recheckInterval, plan.HedgeDelay), hedgeRecheckInterval)
 					continue
 				}
 			}

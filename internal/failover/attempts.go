@@ -191,7 +191,7 @@ func (g *attemptGroup[T]) scheduleAttempt(plan Plan) (next *attemptState, startA
 	if next == nil {
 		return nil, time.Time{}
 	}
-	limits := []time.Time{next.retryAt}
+	limits := append(make([]time.Time, 0, 3), next.retryAt)
 	if newest.isRunning && plan.LongPollUntil.IsZero() {
 		const maxDoublingCount = 3
 		limits = append(limits, newest.startedAt.Add(plan.HedgeDelay<<min(runningCount-1, maxDoublingCount)))

@@ -12,7 +12,7 @@ const (
 	// attempts at once without a HedgeCredit. Without a limit, a slow network or a busy
 	// client would multiply its own load by the number of operators.
 	maxHedgingRequests = 8
-	// hedgeRecheckInterval is how often a request that was denied a hedge asks again.
+	// hedgeRecheckInterval is when a request that was denied a hedge first asks again. It doubles up to the hedge delay.
 	hedgeRecheckInterval = 100 * time.Millisecond
 )
 

@@ -168,7 +168,7 @@ func (g *generator) runRounds(ctx context.Context) (err error) {
 	sentLoads := make(chan sentLoad, g.RoundCount)
 	background.Go(func() {
 		var requests errgroup.Group
-		requests.SetLimit(min(maxRunningRequests, maxRunningSubmissions/g.Workload.BatchSize))
+		requests.SetLimit(g.getRequestLimit())
 		for load := range loads {
 			sent, err := g.sendLoad(ctx, load, &requests)
 			if err != nil {
@@ -182,6 +182,12 @@ func (g *generator) runRounds(ctx context.Context) (err error) {
 	return g.collectResults(ctx, sentLoads, lastRound)
 }
 
+// getRequestLimit leaves a third of the transport's connections for hedges, lookups and idle ones. Without
+// that slack, a generator with a backlog closes a connection and opens another for every request.
+func (g *generator) getRequestLimit() int {
+	return max(1, min(maxRunningRequests, maxRunningSubmissions/g.Workload.BatchSize, descriptors.GetLimit()/2))
+}
+
 func (g *generator) printProgress(format string, arguments ...any) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
@@ -192,7 +198,7 @@ func (g *generator) printProgress(format string, arguments ...any) {
 func (g *generator) sendLoad(ctx context.Context, load roundLoad, requests *errgroup.Group) (sentLoad, error) {
 	defer load.file.Close()
 	sent, reader := sentLoad{load.label, new(sync.WaitGroup), new(latencyTimeline)}, load.openReader()
-	var maxLag time.Duration
+	var maxLag, limitedTime time.Duration
 	for _, request := range load.schedule {
 		prepared := make([]preparedSubmission, request.count)
 		if _, err := io.ReadFull(reader, getBytes(prepared)); err != nil {
@@ -205,18 +211,27 @@ func (g *generator) sendLoad(ctx context.Context, load roundLoad, requests *errg
 		for index, entry := range []uint16{request.entry, request.copyEntry} {
 			if entry != 0 {
 				sent.requests.Add(1)
-				requests.Go(func() error {
+				send := func() error {
 					defer sent.requests.Done()
 					g.sendRequest(ctx, RequestRecord{Entry: int(entry), IsCopy: index > 0, ScheduledAt: scheduledAt}, prepared)
 					sent.timeline.addRequest(g.Network.RoundDuration-request.offset, time.Since(scheduledAt))
 					return nil
-				})
+				}
+				if !requests.TryGo(send) {
+					waitStart := time.Now()
+					requests.Go(send)
+					limitedTime += time.Since(waitStart)
+				}
 			}
 		}
 		maxLag = max(maxLag, time.Since(scheduledAt))
 	}
 	g.printProgress("Round %d: sent %d submissions, at most %v behind schedule.",
 		load.label, countScheduled(load.schedule), maxLag.Round(time.Millisecond))
+	if limitedTime > 0 {
+		g.printProgress("Round %d: sending waited %v for replies, at the limit of %d requests in progress.",
+			load.label, limitedTime.Round(time.Millisecond), g.getRequestLimit())
+	}
 	return sent, nil
 }
 

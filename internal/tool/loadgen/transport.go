@@ -114,8 +114,10 @@ func (t *inlineTransport) sendRequest(
 		} else {
 			connection.Close()
 		}
-	} else if err != nil || response.Close || !t.addIdleConnection(address, connection) {
+	} else if err != nil || response.Close {
 		connection.Close()
+	} else {
+		t.addIdleConnection(address, connection)
 	}
 	if err != nil {
 		return nil, cmp.Or(context.Cause(request.Context()), err)
@@ -124,9 +126,9 @@ func (t *inlineTransport) sendRequest(
 }
 
 // drainConnection discards the response to a cancelled request, and then makes connection idle. Closing it would
-// make each hedge cost a handshake, which slows a generator that is already late. It uses at most half of the slots.
+// make each hedge cost a handshake, which slows a generator that is already late. It leaves an eighth of the slots free.
 func (t *inlineTransport) drainConnection(address string, connection *inlineConnection) {
-	if len(t.requestSlots) > cap(t.requestSlots)/2 {
+	if len(t.requestSlots) > cap(t.requestSlots)*7/8 {
 		connection.Close()
 		return
 	}
@@ -136,8 +138,10 @@ func (t *inlineTransport) drainConnection(address string, connection *inlineConn
 		connection.SetDeadline(time.Now().Add(drainTimeout))
 		response, err := connection.readResponse(nil)
 		connection.SetDeadline(time.Time{})
-		if err != nil || response.Close || !t.addIdleConnection(address, connection) {
+		if err != nil || response.Close {
 			connection.Close()
+		} else {
+			t.addIdleConnection(address, connection)
 		}
 	}()
 }
@@ -172,27 +176,34 @@ func (t *inlineTransport) takeIdleConnection(address string) (connection *inline
 
 // closeExcessConnections closes idle connections until each request in progress can have a descriptor.
 func (t *inlineTransport) closeExcessConnections() {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	for address, idle := range t.idleByHost {
-		for len(idle) > 0 && t.idleCount+len(t.requestSlots) > cap(t.requestSlots) {
-			idle[0].Close()
-			idle, t.idleCount = idle[1:], t.idleCount-1
-		}
-		t.idleByHost[address] = idle
+	for connection := t.takeExcessConnection(); connection != nil; connection = t.takeExcessConnection() {
+		connection.Close()
 	}
 }
 
-func (t *inlineTransport) addIdleConnection(address string, connection *inlineConnection) (isAdded bool) {
+// takeExcessConnection returns the connection that has been idle longest, or nil if none has to be closed.
+func (t *inlineTransport) takeExcessConnection() (oldest *inlineConnection) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if len(t.idleByHost[address]) == maxIdleConnectionsPerHost {
-		return false
+	if t.idleCount == 0 || t.idleCount+len(t.requestSlots) <= cap(t.requestSlots) {
+		return nil
 	}
+	var oldestAddress string
+	for address, idle := range t.idleByHost {
+		if len(idle) > 0 && (oldest == nil || idle[0].idleSince.Before(oldest.idleSince)) {
+			oldest, oldestAddress = idle[0], address
+		}
+	}
+	t.idleByHost[oldestAddress], t.idleCount = t.idleByHost[oldestAddress][1:], t.idleCount-1
+	return oldest
+}
+
+func (t *inlineTransport) addIdleConnection(address string, connection *inlineConnection) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
 	connection.idleSince = time.Now()
 	t.idleCount++
 	t.idleByHost[address] = append(t.idleByHost[address], connection)
-	return true
 }
 
 // CloseIdleConnections serves http.Client.
