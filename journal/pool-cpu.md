@@ -68,6 +68,40 @@ by address: `BenchmarkMatrix/Combine` is 2% faster on Zen 5, but 8% slower on Ze
 | `verify_share` | 0.86 to 1.00 | 0.98 to 1.10 | 0.96 to 1.03 |
 | `combine` | 0.85 to 1.06 | 1.00 to 1.03 | 0.93 to 1.01 |
 
+## Public sums with affine additions
+
+[The last table](#attempts-that-failed) had dismissed batched affine additions, because an inversion took 30 additions. But public points may be inverted in variable time: the eight lanes fold into one
+value, and division steps invert that in 1 µs, against 4.5 for the exponentiation and 2.2 for `math/big`. A batch of 2,048 additions then fits the L2 cache.
+
+An addition takes 5.75 multiplications in place of 7, and a point or a bucket 80 bytes in place of 120 or 192. So three windows of 12 bits share a pass, in place of two of 11 bits. Signed residues
+need 252 bits, which makes 21 windows in place of 23. The formula fails for equal and opposite points, so every bucket starts from a random point, with signs that cancel. A batch needs distinct buckets, so equal scalars,
+which a prover can choose, would take 50 µs a term. The planner notices that, and the sum then starts again with the complete formulas, as it does after a zero denominator.
+
+Both versions ran in turn in one process, on three cores of a busy Zen 5. A figure is the median ratio of CPU times, with the best and the worst pair.
+
+| Rows, columns, bits | Before, ns a term | AVX-512 | AVX2 |
+|---|---|---|---|
+| 262,144, 2, 253 | 901 | 0.86 (0.77 to 0.95) | 0.92 (0.69 to 1.29) |
+| 131,072, 10, 253 | 829 | 0.85 (0.74 to 0.90) | 0.88 (0.84 to 0.88) |
+| 60,000, 2, 253 | 857 | 0.87 (0.73 to 1.03) | 0.89 (0.77 to 1.03) |
+| 166,000, 10, 128, without the inversion that a check row also saves | 502 | 0.94 (0.80 to 0.95) | 0.97 (0.95 to 1.15) |
+| 7,500, 1, 253 | 1,215 | 1.04 (0.70 to 1.40) | 1.01 (0.73 to 1.38) |
+
+That is about 3.5 µs of a row. We had expected 15, from the count of multiplications. But they are only half of the 35 ns of an addition: transpositions take 7, planning 4.5 and reading the points 3.
+With 16 threads on three cores the first ratio was 0.89 to 0.92, because a thread now needs 875 kB of cache.
+
+| Variant, at 65,536 rows and 2 columns | Ratio to the old sum |
+|---|---|
+| First version: `math/big`, separate subtractions, and records split over two arrays | 0.96; 1.1 without reading the points ahead |
+| Fused subtractions, records of 80 bytes, division steps, and digits extracted while their scalars are cached | 0.88 |
+| Two chains of products (kept) | 0.865 |
+| Batches of 1,024; also two windows in a pass | 0.91; 0.96, each against 0.88 |
+| Reading the buckets ahead | No gain |
+| Gathering a bucket again, in place of keeping it until the inversion | 0.91 to 0.92 |
+| No final sum of the buckets, which bounds the gain of keeping them between segments: 12, 13, 14 and 15 bits | 0.81, 0.81, 0.79, 0.81 |
+
+Rows sorted by bucket would need 16 windows and no scatter. But a random read of a cache line takes 11 to 21 ns here from 8 MB on, with or without huge pages, and 2 to 4 ns up to 4 MB.
+
 ## Attempts that failed
 
 None was committed.
@@ -82,6 +116,8 @@ None was committed.
 | Huge pages for a sum's points, for its buckets, for both | 1%, 2%, 6% of the inner loop. Go's heap offers no lasting way to ask for them. |
 | Two, three or eight interleaved square roots | 3%, 0% and 0% slower than four |
 | An AVX2 multiplication without spills, which stores limbs early and reloads one operand | 3 to 5% slower, and a squaring 7 to 13%. Not timed on Zen 3, where a model of its scheduler predicted worse. |
+| Doubling or adding two or four packs in turn | Doublings 2 to 5% faster, additions unchanged: one pack is not bound by latency. |
+| A Bos-Coster chain for the projection | 363 additions, against 237 and 128 doublings |
 | A peer's clock in a header, so that the response is one frame | No change from 85 µs a reading on one core, or 230 across cores |
 
 Only counted:

@@ -785,3 +785,81 @@ func scatterAVX2(t *Table, record []Element, indices *Indices) {
 		}
 	}
 }
+
+func gatherPairAVX2(t PairTable, pair *Pair, indices *ShortIndices) {
+	var v0, v1, v2, v3 uint64x4
+	for lane := 0; lane < LaneCount; lane += halfLaneCount {
+		record0 := &t[indices[lane+0]]
+		record1 := &t[indices[lane+1]]
+		record2 := &t[indices[lane+2]]
+		record3 := &t[indices[lane+3]]
+		half := (*cacheLine)(unsafe.Pointer(&pair[0].lines[0][lane]))
+		v0 = *getBlock(&record0.head, 0)
+		v1 = *getBlock(&record1.head, 0)
+		v2 = *getBlock(&record2.head, 0)
+		v3 = *getBlock(&record3.head, 0)
+		v0, v1 = v0.InterleaveLoGrouped(v1), v0.InterleaveHiGrouped(v1)
+		v2, v3 = v2.InterleaveLoGrouped(v3), v2.InterleaveHiGrouped(v3)
+		v0, v2 = joinLowPairs(v0, v2), joinHighPairs(v0, v2)
+		v1, v3 = joinLowPairs(v1, v3), joinHighPairs(v1, v3)
+		*getBlock(half, (0+0)*LaneCount) = v0
+		*getBlock(half, (0+1)*LaneCount) = v1
+		*getBlock(half, (0+2)*LaneCount) = v2
+		*getBlock(half, (0+3)*LaneCount) = v3
+		v0 = *getBlock(&record0.head, 4)
+		v1 = *getBlock(&record1.head, 4)
+		v2 = *getBlock(&record2.head, 4)
+		v3 = *getBlock(&record3.head, 4)
+		v0, v1 = v0.InterleaveLoGrouped(v1), v0.InterleaveHiGrouped(v1)
+		v2, v3 = v2.InterleaveLoGrouped(v3), v2.InterleaveHiGrouped(v3)
+		v0, v2 = joinLowPairs(v0, v2), joinHighPairs(v0, v2)
+		v1, v3 = joinLowPairs(v1, v3), joinHighPairs(v1, v3)
+		*getBlock(half, (4+0)*LaneCount) = v0
+		*getBlock(half, (4+1)*LaneCount) = v1
+		*getBlock(half, (4+2)*LaneCount) = v2
+		*getBlock(half, (4+3)*LaneCount) = v3
+		v0, v1 = joinTails(record0, record2).AsUint64x4(), joinTails(record1, record3).AsUint64x4()
+		*getBlock(half, 8*LaneCount), *getBlock(half, 9*LaneCount) = v0.InterleaveLoGrouped(v1), v0.InterleaveHiGrouped(v1)
+	}
+}
+
+func scatterPairAVX2(t PairTable, pair *Pair, indices *ShortIndices) {
+	var v0, v1, v2, v3 uint64x4
+	for lane := 0; lane < LaneCount; lane += halfLaneCount {
+		record0 := &t[indices[lane+0]]
+		record1 := &t[indices[lane+1]]
+		record2 := &t[indices[lane+2]]
+		record3 := &t[indices[lane+3]]
+		half := (*cacheLine)(unsafe.Pointer(&pair[0].lines[0][lane]))
+		v0 = *getBlock(half, (0+0)*LaneCount)
+		v1 = *getBlock(half, (0+1)*LaneCount)
+		v2 = *getBlock(half, (0+2)*LaneCount)
+		v3 = *getBlock(half, (0+3)*LaneCount)
+		v0, v1 = v0.InterleaveLoGrouped(v1), v0.InterleaveHiGrouped(v1)
+		v2, v3 = v2.InterleaveLoGrouped(v3), v2.InterleaveHiGrouped(v3)
+		v0, v2 = joinLowPairs(v0, v2), joinHighPairs(v0, v2)
+		v1, v3 = joinLowPairs(v1, v3), joinHighPairs(v1, v3)
+		*getBlock(&record0.head, 0) = v0
+		*getBlock(&record1.head, 0) = v1
+		*getBlock(&record2.head, 0) = v2
+		*getBlock(&record3.head, 0) = v3
+		v0 = *getBlock(half, (4+0)*LaneCount)
+		v1 = *getBlock(half, (4+1)*LaneCount)
+		v2 = *getBlock(half, (4+2)*LaneCount)
+		v3 = *getBlock(half, (4+3)*LaneCount)
+		v0, v1 = v0.InterleaveLoGrouped(v1), v0.InterleaveHiGrouped(v1)
+		v2, v3 = v2.InterleaveLoGrouped(v3), v2.InterleaveHiGrouped(v3)
+		v0, v2 = joinLowPairs(v0, v2), joinHighPairs(v0, v2)
+		v1, v3 = joinLowPairs(v1, v3), joinHighPairs(v1, v3)
+		*getBlock(&record0.head, 4) = v0
+		*getBlock(&record1.head, 4) = v1
+		*getBlock(&record2.head, 4) = v2
+		*getBlock(&record3.head, 4) = v3
+		v0, v1 = *getBlock(half, 8*LaneCount), *getBlock(half, 9*LaneCount)
+		v0, v1 = v0.InterleaveLoGrouped(v1), v0.InterleaveHiGrouped(v1)
+		*asTail(record0) = v0.AsInt64x4().GetLo()
+		*asTail(record1) = v1.AsInt64x4().GetLo()
+		*asTail(record2) = v0.AsInt64x4().GetHi()
+		*asTail(record3) = v1.AsInt64x4().GetHi()
+	}
+}

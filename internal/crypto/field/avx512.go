@@ -38,6 +38,8 @@ const maxLimb = limbMask + 19<<(63-limbBits)
 //   - The others start from it. Their terms sum to at most (2 + 3*19) * 12 * maxLimb^2, with
 //     three relative roundings, and their carry is below 925: 532 + 5*512 + 925 = 4017.
 //
+// Subtracting operands from t adds at most 37 units to either total.
+//
 // Every floating-point value is zero or at least 2^-51, so no subnormal number can affect the timing.
 //
 // The generated functions take each operand twice. The compiler cannot tell that
@@ -76,6 +78,10 @@ func newAVX512Constants() *avx512ConstantTable {
 func asInt64x8(line *cacheLine) *int64x8 { return (*int64x8)(unsafe.Pointer(line)) }
 
 func asAVX512Limbs(z *Element) *[limbCount]int64x8 { return (*[limbCount]int64x8)(unsafe.Pointer(z)) }
+
+func asPairLimbs(pair *Pair) *[2 * limbCount]int64x8 {
+	return (*[2 * limbCount]int64x8)(unsafe.Pointer(pair))
+}
 
 func asAVX512Words(words *Words) *[4]archsimd.Uint64x8 {
 	return (*[4]archsimd.Uint64x8)(unsafe.Pointer(words))

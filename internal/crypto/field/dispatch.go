@@ -18,6 +18,11 @@ var (
 		addAndSubtractSignedAVX512, addAndSubtractSignedAVX2, addAndSubtractSignedPortable)
 	addAndSubtractFromDoubleLanes = selectFunction(
 		addAndSubtractFromDoubleAVX512, addAndSubtractFromDoubleAVX2, addAndSubtractFromDoublePortable)
+	multiplyAndSubtractLanes = selectFunction(multiplyAndSubtractAVX512, multiplyAndSubtractGeneric, multiplyAndSubtractGeneric)
+	squareAndSubtractLanes   = selectFunction(squareAndSubtractAVX512, squareAndSubtractGeneric, squareAndSubtractGeneric)
+	subtractRecordsLanes     = selectFunction(subtractRecordsAVX512, subtractRecordsGeneric, subtractRecordsGeneric)
+	gatherPairLanes          = selectFunction(gatherPairAVX512, gatherPairAVX2, gatherPairPortable)
+	scatterPairLanes         = selectFunction(scatterPairAVX512, scatterPairAVX2, scatterPairPortable)
 )
 
 func selectFunction[Function any](avx512, avx2, portable Function) Function {
@@ -107,6 +112,27 @@ func AddAndSubtractFromDouble(sum, difference, c, a, b *Element, isNegative Mask
 // Square sets z = a * a.
 func (z *Element) Square(a *Element) { squareLanes(z, a, a) }
 
+// MultiplyAndSubtract sets z = a*b - c, with magnitude 1. z must not alias c.
+func (z *Element) MultiplyAndSubtract(a, b, c *Element) { multiplyAndSubtractLanes(z, a, b, a, b, c) }
+
+func multiplyAndSubtractGeneric(z, a, b, _, _, c *Element) {
+	z.Multiply(a, b)
+	z.Subtract(z, c)
+}
+
+// SquareAndSubtract sets z = a*a - c - (c - d), with magnitude 1, and difference = c - z. Neither may alias an operand.
+func SquareAndSubtract(z, difference, a, c, d *Element) {
+	squareAndSubtractLanes(z, difference, a, a, c, d)
+}
+
+func squareAndSubtractGeneric(z, difference, a, _, c, d *Element) {
+	z.Square(a)
+	difference.Subtract(c, d)
+	z.Subtract(z, c)
+	z.Subtract(z, difference)
+	difference.Subtract(c, z)
+}
+
 // Select sets z to a in the lanes of condition, and to b in the others.
 func (z *Element) Select(a, b *Element, condition Mask) { selectLanes(z, a, b, condition) }
 
@@ -161,4 +187,23 @@ func (t *Table) Scatter(record []Element, indices *Indices) {
 	default:
 		scatterPortable(t, record, indices)
 	}
+}
+
+// Gather sets lane i of pair to the stored record indices[i].
+func (t PairTable) Gather(pair *Pair, indices *ShortIndices) { gatherPairLanes(t, pair, indices) }
+
+// Scatter stores lane i of pair as record indices[i]. Of equal indices, the highest lane is stored.
+func (t PairTable) Scatter(pair *Pair, indices *ShortIndices) { scatterPairLanes(t, pair, indices) }
+
+// SubtractRecords sets difference to minuend minus the result of Gather, whose second
+// element it first negates in the lanes of isNegative. difference must not alias minuend.
+func (t PairTable) SubtractRecords(difference, minuend *Pair, indices *ShortIndices, isNegative Mask) {
+	subtractRecordsLanes(t, difference, indices, minuend, isNegative)
+}
+
+func subtractRecordsGeneric(t PairTable, difference *Pair, indices *ShortIndices, minuend *Pair, isNegative Mask) {
+	t.Gather(difference, indices)
+	difference[1].NegateIf(&difference[1], isNegative)
+	difference[0].Subtract(&minuend[0], &difference[0])
+	difference[1].Subtract(&minuend[1], &difference[1])
 }

@@ -17,7 +17,7 @@
 //
 // # Timing and aliasing
 //
-// No function branches on, or indexes memory by, an Element or a Mask. Results
+// No function without VarTime in its name or type branches on, or indexes memory by, an Element or a Mask. Results
 // may alias operands unless stated otherwise.
 package field
 

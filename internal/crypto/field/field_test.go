@@ -91,6 +91,8 @@ func TestArithmetic(t *testing.T) {
 				func(z, a *Element) { AddAndSubtractFromDouble(new(Element), z, &b, a, &b, condition) },
 				func(i int) *big.Int { return choose(i, combineWithProduct(i, 2, 1), combineWithProduct(i, 2, -1)) }},
 			{"Square", (*Element).Square, func(i int) *big.Int { return new(big.Int).Mul(x[i], x[i]) }},
+			{"MultiplyAndSubtract", func(z, a *Element) { z.MultiplyAndSubtract(a, &b, &b) },
+				func(i int) *big.Int { return combineWithProduct(i, -1, 1) }},
 			{"Select", func(z, a *Element) { z.Select(a, &b, condition) }, func(i int) *big.Int { return choose(i, x[i], y[i]) }},
 			{"NegateIf", func(z, a *Element) { z.NegateIf(a, condition) }, func(i int) *big.Int { return choose(i, new(big.Int).Neg(x[i]), x[i]) }},
 		} {
@@ -102,6 +104,12 @@ func TestArithmetic(t *testing.T) {
 			checkLanes(t, test.name+" with aliasing", &z, test.getExpected)
 		}
 		checkLanes(t, "AddAndSubtract", &sum, getSum)
+		var z, difference Element
+		SquareAndSubtract(&z, &difference, &a, &b, &sum)
+		// x^2 - y - (y - (x + y))
+		getResult := func(i int) *big.Int { return new(big.Int).Add(new(big.Int).Mul(x[i], x[i]), getDifference(i)) }
+		checkLanes(t, "SquareAndSubtract", &z, getResult)
+		checkLanes(t, "SquareAndSubtract, difference", &difference, func(i int) *big.Int { return new(big.Int).Sub(y[i], getResult(i)) })
 		checkLanes(t, "AddAndSubtractSigned", &signedSum,
 			func(i int) *big.Int { return choose(i, getDifference(i), getSum(i)) })
 	}
@@ -117,6 +125,31 @@ func TestInvertAll(t *testing.T) {
 		new(Inverter).InvertAll(z, x)
 		for i := range z {
 			checkLanes(t, "InvertAll", &z[i], func(lane int) *big.Int { return invertOrZero(values[i][lane]) })
+		}
+	}
+}
+
+func TestVarTimeInverter(t *testing.T) {
+	random := rand.New(rand.NewSource(7))
+	for iteration := range 4000 {
+		var pair Pair
+		var values [2]laneValues
+		for i := range pair {
+			pair[i], values[i] = drawElement(random)
+			// Half of the pairs have ones outside one lane, so that the product is an edge case too.
+			for lane := range LaneCount {
+				if iteration%2 == 1 && i+lane > 0 || iteration%8 > 1 && values[i][lane].Sign() == 0 {
+					pair[i].CopyLane(lane, One, 0)
+					values[i][lane] = big.NewInt(1)
+				}
+			}
+		}
+		hasZero := pair[0].IsZero()|pair[1].IsZero() != 0
+		if new(VarTimeInverter).Invert(&pair) == hasZero {
+			t.Fatalf("Invert returned %t for %x", hasZero, values)
+		}
+		for i := 0; i < len(pair) && !hasZero; i++ {
+			checkLanes(t, "Invert", &pair[i], func(lane int) *big.Int { return invertOrZero(values[i][lane]) })
 		}
 	}
 }
@@ -208,6 +241,50 @@ func TestTable(t *testing.T) {
 			for i := range record {
 				checkLanes(t, "Gather", &record[i], func(lane int) *big.Int { return model[i][indices[lane]] })
 			}
+		}
+	}
+}
+
+func TestPairTable(t *testing.T) {
+	random := rand.New(rand.NewSource(8))
+	drawPair := func() (pair Pair, values [2]laneValues) {
+		for i := range pair {
+			pair[i], values[i] = drawElement(random)
+		}
+		return pair, values
+	}
+	table, model := make(PairTable, 300), make([][2]*big.Int, 300)
+	drawIndices := func() (indices ShortIndices) {
+		for lane := range indices {
+			indices[lane] = uint16(random.Intn(len(table)))
+		}
+		return indices
+	}
+	pair, values := drawPair()
+	table.Fill(&pair)
+	for index := range model {
+		model[index] = [2]*big.Int{values[0][index%LaneCount], values[1][index%LaneCount]}
+	}
+	for range 200 {
+		pair, values = drawPair()
+		indices := drawIndices()
+		table.Scatter(&pair, &indices)
+		for lane, index := range indices {
+			model[index] = [2]*big.Int{values[0][lane], values[1][lane]}
+		}
+		var gathered, difference Pair
+		indices = drawIndices()
+		isNegative := Mask(random.Uint32())
+		table.Gather(&gathered, &indices)
+		table.SubtractRecords(&difference, &pair, &indices, isNegative)
+		for i := range pair {
+			checkLanes(t, "Gather", &gathered[i], func(lane int) *big.Int { return model[indices[lane]][i] })
+			checkLanes(t, "SubtractRecords", &difference[i], func(lane int) *big.Int {
+				if i == 1 && isNegative>>lane&1 == 1 {
+					return new(big.Int).Add(values[i][lane], model[indices[lane]][i])
+				}
+				return new(big.Int).Sub(values[i][lane], model[indices[lane]][i])
+			})
 		}
 	}
 }

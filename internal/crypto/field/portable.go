@@ -12,6 +12,9 @@ type libraryLanes = [LaneCount]library.Element
 // This fails to compile unless both views of an Element have the same size.
 var _ [unsafe.Sizeof(Element{})]byte = [unsafe.Sizeof(libraryLanes{})]byte{}
 
+// laneWords is libraryLanes for code that only moves or masks its words.
+type laneWords = [LaneCount][limbCount]int64
+
 func asLanes(z *Element) *libraryLanes { return (*libraryLanes)(unsafe.Pointer(z)) }
 
 func asLibraryElements(lines []cacheLine) []library.Element {
@@ -105,7 +108,6 @@ func copyLanePortable(z *Element, lane int, source *Element, sourceLane int) {
 
 // permutePortable reads every lane of both sources, and masks all but one.
 func permutePortable(z, a, b []Element, sources *Permutation) {
-	type laneWords = [LaneCount][limbCount]int64
 	for lane, source := range sources {
 		var masks [2][LaneCount]int64
 		for i := range 2 * LaneCount {
@@ -139,5 +141,21 @@ func scatterPortable(t *Table, record []Element, indices *Indices) {
 		for i := range record {
 			stored[i] = asLanes(&record[i])[lane]
 		}
+	}
+}
+
+func gatherPairPortable(t PairTable, pair *Pair, indices *ShortIndices) {
+	words := (*[2]laneWords)(unsafe.Pointer(pair))
+	for lane, index := range indices {
+		head, tail := &t[index].head, &t[index].tail
+		words[0][lane], words[1][lane] = [limbCount]int64(head[:]), [...]int64{head[5], head[6], head[7], tail[0], tail[1]}
+	}
+}
+
+func scatterPairPortable(t PairTable, pair *Pair, indices *ShortIndices) {
+	words := (*[2]laneWords)(unsafe.Pointer(pair))
+	for lane, index := range indices {
+		x, y := &words[0][lane], &words[1][lane]
+		t[index] = pairRecord{cacheLine{x[0], x[1], x[2], x[3], x[4], y[0], y[1], y[2]}, pairTail{y[3], y[4]}}
 	}
 }

@@ -29,10 +29,15 @@ func (t *Table) Resize(recordCount, elementCount int) {
 
 // Fill sets every record to the last lane of record.
 func (t *Table) Fill(record []Element) {
-	const maxSourceRecordCount = 64 // Keeps the source of each copy in the L1 cache.
 	t.Scatter(record, &Indices{})
-	for filled := t.linesPerRecord; filled < len(t.lines); {
-		filled += copy(t.lines[filled:], t.lines[:min(filled, maxSourceRecordCount*t.linesPerRecord)])
+	repeatPrefix(t.lines, t.linesPerRecord)
+}
+
+// repeatPrefix fills values with copies of its first period items.
+func repeatPrefix[T any](values []T, period int) {
+	const maxSourcePeriodCount = 32 // Keeps the source of each copy in the L1 cache.
+	for filled := period; filled < len(values); {
+		filled += copy(values[filled:], values[:min(filled, maxSourcePeriodCount*period)])
 	}
 }
 

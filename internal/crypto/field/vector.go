@@ -40,3 +40,12 @@ func copyLaneVector(z *Element, lane int, source *Element, sourceLane int) {
 		z.lines[i][lane] = source.lines[i][sourceLane]
 	}
 }
+
+func asTail(record *pairRecord) *archsimd.Int64x2 {
+	return (*archsimd.Int64x2)(unsafe.Pointer(&record.tail))
+}
+
+func joinTails(low, high *pairRecord) archsimd.Int64x4 {
+	// The low half of this load is the end of the head.
+	return (*archsimd.Int64x4)(unsafe.Pointer(&high.head[LaneCount-2])).SetLo(*asTail(low))
+}

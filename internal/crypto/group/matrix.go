@@ -138,16 +138,12 @@ func (m *Matrix) Add(a, b *Matrix) {
 // Subtract sets m = a - b, element by element. m may be a or b.
 func (m *Matrix) Subtract(a, b *Matrix) { m.addSigned(a, b, field.AllLanes) }
 
-// SubtractFromColumns subtracts b from the columns of m from firstColumn on. It shares one
-// inversion among all columns to make m affine, as a sum needs it.
+// SubtractFromColumns subtracts b from the columns of m from firstColumn on.
 func (m *Matrix) SubtractFromColumns(firstColumn int, b *Matrix) {
 	requireEqual("row count", b.rowCount, m.rowCount)
 	requireEqual("column count", firstColumn+b.columnCount, m.columnCount)
 	w := acquireWorkspace()
 	defer releaseWorkspace(w)
-	if !m.isAffine {
-		w.normalizePacks(m.packs, m.packs)
-	}
 	offset, pointCount := firstColumn*m.rowCount, m.rowCount*m.columnCount
 	for i := offset / laneCount; i < len(m.packs); i++ {
 		start, end := max(i*laneCount, offset), min((i+1)*laneCount, pointCount)
@@ -155,9 +151,7 @@ func (m *Matrix) SubtractFromColumns(firstColumn int, b *Matrix) {
 		copyPoints(w.packs, start%laneCount, b.packs, start-offset, end-start)
 		w.addSignedPack(&m.packs[i], &m.packs[i], &w.packs[0], b.isAffine, field.AllLanes)
 	}
-	changed := m.packs[offset/laneCount:]
-	w.normalizePacks(changed, changed)
-	m.isAffine = true
+	m.isAffine = false
 }
 
 func (m *Matrix) addSigned(a, b *Matrix, isNegative field.Mask) {

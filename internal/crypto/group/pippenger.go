@@ -12,6 +12,9 @@ const (
 	maxColumnLaneWidth, maxRowLaneWidth = 10, 9
 	// The field multiplications that add a point to a bucket, and that sum one bucket.
 	additionCost, bucketCost = 7, 17
+	// prefetchPackCount is the number of packs that are brought into the cache at once. An addition
+	// is too long for the CPU to overlap its cache misses with the next, so sums take them in bursts.
+	prefetchPackCount = 64
 )
 
 // addProducts adds to each column of the one-row matrix sums the multi-scalar
@@ -126,8 +129,8 @@ func (w *workspace) fillBuckets(layout windowLayout, addends []affineAddend, sca
 // fillWindowGroup adds the points to their buckets in the windows [firstWindow, endWindow). In pass k, lane i
 // works on window (k + i) modulo their count. So two lanes never share a bucket, whatever the scalars are.
 func (w *workspace) fillWindowGroup(layout windowLayout, firstWindow, endWindow int, addends []affineAddend, scalars []biasedScalar) {
-	readCacheLines(addends)
-	readCacheLines(scalars)
+	field.Prefetch(addends)
+	field.Prefetch(scalars)
 	// Entry j is for window j modulo the count, which is below 2*laneCount.
 	var allReaders [3 * laneCount]digitReader
 	var allFirstRecords [len(allReaders)]uint32
@@ -161,4 +164,11 @@ func (w *workspace) sumBuckets(sum *pack, maxDigit int, getBucket func(digit int
 		w.addSigned(sum, sum, &w.operand, 0)
 	}
 	return suffixSum
+}
+
+func (w *workspace) addToBuckets(indices *field.Indices, addend *affineAddend, isNegative field.Mask) {
+	bucket := &w.first
+	w.records.Gather(bucket.asRecord(), indices)
+	w.addAffine(bucket, bucket, addend, isNegative)
+	w.records.Scatter(bucket.asRecord(), indices)
 }

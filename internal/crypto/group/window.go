@@ -14,10 +14,20 @@ const minWindowWidth = 2
 // differ by at most one bit, and the wider ones are the low ones.
 type windowLayout struct{ scalarBits, count int }
 
-// countBits returns the total width. The top digit needs a spare bit for its
-// carry, except that full scalars are below 2^252 + 2^125: if bit 252 is set, no
-// carry reaches the top digit.
-func (l windowLayout) countBits() int { return min(l.scalarBits+1, FullScalarBits) }
+// countBits returns the total width. The top digit of a short scalar needs a spare bit for its carry.
+func (l windowLayout) countBits() int { return min(l.scalarBits+1, FullScalarBits-1) }
+
+// isModular reports whether the digits give a scalar only modulo the group order, which is below
+// 2^252 + 2^125. Their top digit is signed too, so they need a bit less than the order has.
+func (l windowLayout) isModular() bool { return l.scalarBits >= FullScalarBits-1 }
+
+// countBiasedWindows returns the number of windows with signed digits.
+func (l windowLayout) countBiasedWindows() int {
+	if l.isModular() {
+		return l.count
+	}
+	return l.count - 1
+}
 
 // chooseWindowLayout returns the layout of least cost with widths of at most maxWidth.
 func chooseWindowLayout(scalarBits, maxWidth int, estimateCost func(windowLayout) int) (best windowLayout) {
@@ -66,35 +76,46 @@ func listSpacedIndices(first, stride int) (indices field.Indices) {
 	return indices
 }
 
-// biasedScalar is a little-endian scalar plus getMaxDigit in every window but the
-// top one. That sum resolves all carries, so each digit can be read by itself.
+// biasedScalar is a little-endian scalar plus getMaxDigit in every window with signed digits, modulo
+// the group order. That sum resolves all carries, so each digit can be read by itself.
 type biasedScalar [ScalarSize]byte
 
-// biasScalars converts scalars in constant time, into w's memory. It panics if
-// one is not below 2^layout.scalarBits.
+// orderWords is the group order in little-endian words.
+var orderWords = [...]uint64{0x5812631a5cf5d3ed, 0x14def9dea2f79cd6, 0, 1 << 60}
+
+// biasScalars is layout.biasScalars into w's memory.
 func (w *workspace) biasScalars(layout windowLayout, scalars []Scalar) []biasedScalar {
+	layout.biasScalars(resizeBuffer(&w.biased, len(scalars)), scalars)
+	return w.biased
+}
+
+// biasScalars converts scalars in constant time. It panics if one is not below 2^l.scalarBits.
+func (l windowLayout) biasScalars(biased []biasedScalar, scalars []Scalar) {
 	var bias, excessMask [ScalarSize / 8]uint64
-	for window := 1; window < layout.count; window++ {
-		bit := layout.getFirstBit(window) - 1
+	for window := 1; window <= l.countBiasedWindows(); window++ {
+		bit := l.getFirstBit(window) - 1
 		bias[bit/64] |= 1 << (bit % 64)
 	}
 	for i := range excessMask {
-		excessMask[i] = ^uint64(0) << max(0, layout.scalarBits-64*i)
+		excessMask[i] = ^uint64(0) << max(0, l.scalarBits-64*i)
 	}
-	for row := range resizeBuffer(&w.biased, len(scalars)) {
+	for row := range scalars {
 		encoding := scalars[row].Bytes()
-		var carry, excess uint64
+		var sum, reduced [len(bias)]uint64
+		var carry, borrow, excess uint64
 		for i := range bias {
 			word := binary.LittleEndian.Uint64(encoding[8*i:])
 			excess |= word & excessMask[i]
-			word, carry = bits.Add64(word, bias[i], carry)
-			binary.LittleEndian.PutUint64(w.biased[row][8*i:], word)
+			sum[i], carry = bits.Add64(word, bias[i], carry)
+			reduced[i], borrow = bits.Sub64(sum[i], orderWords[i], borrow)
+		}
+		for i := range bias {
+			binary.LittleEndian.PutUint64(biased[row][8*i:], reduced[i]^(reduced[i]^sum[i])&-borrow)
 		}
 		if excess != 0 {
-			panic(fmt.Sprintf("group: scalar is longer than scalarBits = %d", layout.scalarBits))
+			panic(fmt.Sprintf("group: scalar is longer than scalarBits = %d", l.scalarBits))
 		}
 	}
-	return w.biased
 }
 
 // digitReader reads the digit of one window. The zero value reads 0.
@@ -106,7 +127,10 @@ func (l windowLayout) newDigitReader(window int) (r digitReader) {
 		r.offset = min(firstBit/8, ScalarSize-4)
 		r.shift, r.mask = firstBit-8*r.offset, 1<<l.getWidth(window)-1
 	}
-	if window < l.count-1 {
+	if window == l.count-1 {
+		r.mask = 2*r.mask + 1 // A residue from 2^252 on has the largest digit.
+	}
+	if window < l.countBiasedWindows() {
 		r.bias = uint32(l.getMaxDigit(window))
 	}
 	return r

@@ -1,192 +1,135 @@
 package group
 
 import (
-	"slices"
+	"crypto/rand"
 
 	"petrel.example/petrel/internal/crypto/field"
+	"petrel.example/petrel/internal/platform/parallel"
 )
 
-// This file implements Pippenger's bucket method for public scalars, in steps that
-// several goroutines can share. They split a sum by windows, not by rows, and all
-// lanes use one set of buckets. Both make wider windows, and so fewer additions,
-// worthwhile than in an Accumulator.
+// This file implements Pippenger's bucket method for public points and scalars, in steps that several
+// goroutines can share. They split a sum by windows, not by rows, and add affine points in batches.
+// Both make it faster than an Accumulator.
 
-// maxSharedBucketWidth limits the buckets to 197 kB. Wider windows lose to cache misses
-// what they save in additions, because the points stream through the same L2 cache.
-const maxSharedBucketWidth = 11
-
-// DigitTable holds the signed digits of public scalars.
-type DigitTable struct {
-	layout    windowLayout
-	packCount int
-	digits    []packDigits // By window, and then by pack.
-}
-
-// packDigits holds the digits of eight rows, prepared once for all columns.
-type packDigits struct {
-	buckets    [laneCount]uint16 // The absolute values.
-	isNegative field.Mask
-	// hasConflict is set if two lanes may select the same bucket.
-	hasConflict bool
-}
-
-// bucketUses holds the last step that selected each bucket. A stale match only costs time.
-type bucketUses [1<<(maxSharedBucketWidth-1) + 1]uint16
-
-// Reset makes room for rowCount scalars below 2^scalarBits, with unspecified digits.
-func (t *DigitTable) Reset(rowCount, scalarBits int) {
-	t.packCount = countPacks(rowCount)
-	t.layout = chooseWindowLayout(scalarBits, maxSharedBucketWidth, func(l windowLayout) int {
-		return additionCost*l.count*rowCount + bucketCost*l.sumMaxDigits(1)
-	})
-	t.digits = slices.Grow(t.digits[:0], t.layout.count*t.packCount)[:t.layout.count*t.packCount]
-}
-
-// CountWindows returns the number of digits of each scalar.
-func (t *DigitTable) CountWindows() int { return t.layout.count }
-
-// SetRows sets the scalars from firstRow on, which is a multiple of 8. It pads them
-// with zeros to a multiple of 8. Calls for disjoint rows may be concurrent.
-func (t *DigitTable) SetRows(firstRow int, scalars []Scalar) {
-	requireEqual("firstRow modulo 8", firstRow%laneCount, 0)
-	w := acquireWorkspace()
-	defer releaseWorkspace(w)
-	biased := w.biasScalars(t.layout, scalars)
-	var lastUses bucketUses
-	var step uint16
-	for window := range t.layout.count {
-		reader, digits := t.layout.newDigitReader(window), t.getWindow(window)[firstRow/laneCount:][:countPacks(len(scalars))]
-		for i := range digits {
-			var signBits uint32
-			step, digits[i] = step+1, packDigits{}
-			for lane := range min(laneCount, len(biased)-i*laneCount) {
-				absolute, signBit := reader.readDigit(&biased[i*laneCount+lane])
-				if lastUses[absolute] == step {
-					digits[i].hasConflict = true
-				}
-				lastUses[absolute], digits[i].buckets[lane], signBits = step, uint16(absolute), signBits|signBit<<lane
-			}
-			digits[i].isNegative = field.Mask(signBits)
-		}
-	}
-}
-
-func (t *DigitTable) getWindow(window int) []packDigits {
-	return t.digits[window*t.packCount:][:t.packCount:t.packCount]
-}
-
-// AddendColumn holds public points in the form that is fastest to add, at 120 bytes each.
-type AddendColumn struct{ addends []affineAddend }
+// AddendColumn holds public points in the form that is fastest to add, at 80 bytes each.
+type AddendColumn struct{ points field.PairTable }
 
 // Reset makes room for rowCount points, which must all be set before they are summed.
-func (c *AddendColumn) Reset(rowCount int) {
-	c.addends = slices.Grow(c.addends[:0], countPacks(rowCount))[:countPacks(rowCount)]
-}
+func (c *AddendColumn) Reset(rowCount int) { resizePublic(&c.points, countPacks(rowCount)*laneCount) }
 
 // Reserve takes in advance the page faults of a Reset for rowCount points.
 func (c *AddendColumn) Reserve(rowCount int) {
-	if cap(c.addends) < countPacks(rowCount) {
+	if cap(c.points) < rowCount {
 		c.Reset(rowCount)
-		clear(c.addends)
+		clear(c.points)
 	}
 }
 
 // Slice returns rows [start, end), where start is a multiple of 8. It shares c's memory.
 func (c *AddendColumn) Slice(start, end int) AddendColumn {
 	requireEqual("start modulo 8", start%laneCount, 0)
-	return AddendColumn{c.addends[start/laneCount : countPacks(end)]}
+	return AddendColumn{c.points[start : countPacks(end)*laneCount]}
 }
 
-// Set sets c to one column of m, which has as many rows.
-func (c AddendColumn) Set(m *Matrix, column int) {
-	requireEqual("pack count", countPacks(m.rowCount), len(c.addends))
+// SetColumns sets the rows of c from j*stride on to column j of m, for each j. stride is a multiple of 8.
+func (c AddendColumn) SetColumns(m *Matrix, stride int) {
 	w := acquireWorkspace()
 	defer releaseWorkspace(w)
-	m = w.normalizeMatrix(m)
-	for i := range c.addends {
-		c.addends[i].setPack(w.getRows(m, i*laneCount, column))
+	packs, packCount := m.packs, countPacks(m.rowCount)
+	if m.rowCount%laneCount != 0 && m.columnCount > 1 {
+		w.normalized.Reset(packCount*laneCount, m.columnCount)
+		packs = w.normalized.packs
+		for column := range m.columnCount {
+			copyPoints(packs[column*packCount:], 0, m.packs, column*m.rowCount, m.rowCount)
+		}
 	}
+	w.convertToWeierstrass(packs, func(index int, point *field.Pair) {
+		first := index/packCount*stride + index%packCount*laneCount
+		c.points[first:].Scatter(point, &field.ShortIndices{0, 1, 2, 3, 4, 5, 6, 7})
+	})
+}
+
+// BucketOffsets is the initial value of eight consecutive buckets: a random point R with the signs
+// + - - + + - - + from digit 1 on. Those cancel in a sum over the buckets, also if it is weighted by their digits.
+// As no input depends on R, an addition to a bucket fails with a probability of about 2^-251.
+type BucketOffsets struct{ points field.Pair }
+
+// NewBucketOffsets returns offsets with a fresh point.
+func NewBucketOffsets() *BucketOffsets {
+	var uniform [UniformSize]byte
+	rand.Read(uniform[:])
+	var m Matrix
+	m.SetUniformBytes(uniform[:], 1)
+	return newBucketOffsets(&m)
+}
+
+// newBucketOffsets takes R from the first point of m.
+func newBucketOffsets(m *Matrix) *BucketOffsets {
+	w := acquireWorkspace()
+	defer releaseWorkspace(w)
+	offsets := new(BucketOffsets)
+	w.convertToWeierstrass(m.packs[:1], func(_ int, point *field.Pair) {
+		field.Permute(offsets.points[:], point[:], point[:], new(field.Permutation))
+	})
+	offsets.points[1].NegateIf(&offsets.points[1], 0b1100_1100)
+	return offsets
 }
 
 // WindowSums is one multi-scalar multiplication, as a partial sum for each window.
 type WindowSums struct {
-	layout windowLayout
+	layout  windowLayout
+	offsets *BucketOffsets
 	// Lane i sums the buckets of the digits 8k - i, for k from 1 on: k times each in
 	// weighted, and once in plain. So it contributes 8·weighted - i·plain.
 	weighted, plain []pack
 }
 
 // NewWindowSums returns an empty sum, for tables that were Reset like digits.
-func NewWindowSums(digits *DigitTable) *WindowSums {
+func NewWindowSums(digits *DigitTable, offsets *BucketOffsets) *WindowSums {
 	packs := make([]pack, 2*digits.layout.count)
 	fillWithIdentity(packs)
-	return &WindowSums{digits.layout, packs[:len(packs)/2], packs[len(packs)/2:]}
+	return &WindowSums{digits.layout, offsets, packs[:len(packs)/2], packs[len(packs)/2:]}
 }
 
-// VarTimeAdd adds each of points, times its digit, to the sum of each window in [firstWindow, endWindow).
-// It reads points once, and needs cache for the buckets of all those windows. digits may have
-// more rows than points. Calls for different windows may be concurrent.
-func (s *WindowSums) VarTimeAdd(firstWindow, endWindow int, points AddendColumn, digits *DigitTable) {
+// bucketSet is the memory for one group of windows. Its contents are public, and are not wiped.
+type bucketSet struct {
+	*affineAdder
+	buckets field.PairTable
+}
+
+var bucketSetPool = parallel.Pool{New: func() any { return &bucketSet{affineAdder: new(affineAdder)} }}
+
+// VarTimeAdd adds each of points, times its digits, to the sums of one planned group of windows. Calls for
+// different groups may be concurrent. If it returns false, an addition has failed, and s must not be used again.
+func (s *WindowSums) VarTimeAdd(groupIndex int, points AddendColumn, digits *DigitTable) bool {
 	requireEqual("window count", digits.layout.count, s.layout.count)
-	w := acquireWorkspace()
+	w, set, g := acquireWorkspace(), bucketSetPool.Get().(*bucketSet), &digits.groups[groupIndex]
 	defer releaseWorkspace(w)
-	stride := countPacks(s.layout.getMaxDigit(firstWindow))*laneCount + 1 // No later window is wider.
-	w.records.Resize((endWindow-firstWindow)*stride, packElementCount)
-	w.records.Fill(identity.asRecord())
-	for start := 0; start < len(points.addends); start += prefetchPackCount {
-		addends := points.addends[start:min(start+prefetchPackCount, len(points.addends))]
-		readCacheLines(addends)
-		for window := firstWindow; window < endWindow; window++ {
-			w.fillSharedBuckets(uint32((window-firstWindow)*stride), addends, digits.getWindow(window)[start:])
+	defer bucketSetPool.Put(set)
+	resizePublic(&set.buckets, g.countBuckets()).Fill(&s.offsets.points)
+	var start batchEnd
+	for _, end := range g.batchEnds {
+		batch := g.additions[start.pack:end.pack]
+		field.Prefetch(batch)
+		field.Prefetch(points.points[start.row:end.row])
+		if !set.addBatch(set.buckets, points.points, batch) {
+			return false
 		}
+		start = end
 	}
 
 	sum := &resizeBuffer(&w.packs, 1)[0]
-	for window := firstWindow; window < endWindow; window++ {
+	for window := g.firstWindow; window < g.endWindow; window++ {
 		plainSum := w.sumBuckets(sum, countPacks(s.layout.getMaxDigit(window)), func(k int) *pack {
-			indices := listSpacedIndices((window-firstWindow)*stride+k*laneCount, -1)
-			w.records.Gather(w.first.asRecord(), &indices)
+			buckets := set.buckets[(window-g.firstWindow)*g.stride+(k-1)*laneCount:]
+			buckets.Gather(&w.pair, &field.ShortIndices{8, 7, 6, 5, 4, 3, 2, 1})
+			w.setFromWeierstrass(&w.first, &w.pair)
 			return &w.first
 		})
 		w.addPacks(&s.weighted[window], &s.weighted[window], sum)
 		w.addPacks(&s.plain[window], &s.plain[window], plainSum)
 	}
-}
-
-// fillSharedBuckets adds each point to the bucket of its digit, counted from firstRecord. If
-// several lanes of a pack select one bucket, all but one use record 0, which is never summed,
-// and the pack is repeated for them.
-func (w *workspace) fillSharedBuckets(firstRecord uint32, addends []affineAddend, digits []packDigits) {
-	readCacheLines(digits[:len(addends)])
-	var lastUses bucketUses
-	var step uint16
-	for i := range addends {
-		if b, first := &digits[i].buckets, firstRecord; !digits[i].hasConflict {
-			indices := field.Indices{
-				first + uint32(b[0]), first + uint32(b[1]), first + uint32(b[2]), first + uint32(b[3]),
-				first + uint32(b[4]), first + uint32(b[5]), first + uint32(b[6]), first + uint32(b[7]),
-			}
-			w.addToBuckets(&indices, &addends[i], digits[i].isNegative)
-			continue
-		}
-		for pending := digits[i].buckets; pending != [laneCount]uint16{}; {
-			step++
-			var indices field.Indices
-			for lane, bucket := range pending {
-				if lastUses[bucket] != step {
-					lastUses[bucket], indices[lane], pending[lane] = step, firstRecord+uint32(bucket), 0
-				}
-			}
-			w.addToBuckets(&indices, &addends[i], digits[i].isNegative)
-		}
-	}
-}
-
-func (w *workspace) addToBuckets(indices *field.Indices, addend *affineAddend, isNegative field.Mask) {
-	bucket := &w.first
-	w.records.Gather(bucket.asRecord(), indices)
-	w.addAffine(bucket, bucket, addend, isNegative)
-	w.records.Scatter(bucket.asRecord(), indices)
+	return true
 }
 
 // VarTimeFinish returns the whole sum. s must not be used again.

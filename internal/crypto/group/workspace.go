@@ -32,6 +32,7 @@ type registers struct {
 	affineOperand          affineAddend
 	operand                addend
 	first, second          pack
+	pair                   field.Pair
 	roots                  [field.ChainCount]field.Element
 	inverter               field.Inverter
 }
@@ -64,6 +65,11 @@ func resizeBuffer[T any](buffer *[]T, length int) []T {
 	if length != len(*buffer) {
 		clear(*buffer)
 	}
+	return resizePublic(buffer, length)
+}
+
+// resizePublic is resizeBuffer without the wiping.
+func resizePublic[Slice ~[]T, T any](buffer *Slice, length int) Slice {
 	*buffer = slices.Grow((*buffer)[:0], length)[:length]
 	return *buffer
 }

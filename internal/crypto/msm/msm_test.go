@@ -64,11 +64,11 @@ func checkSums(t *testing.T, scalars []group.Scalar, scalarBits int) {
 }
 
 func TestSumsMatchTheLogarithms(t *testing.T) {
-	for _, rowCount := range []int{1, 7, 9, 257, 2049, maxSegmentPointCount + 17} {
+	for _, rowCount := range []int{1, 7, 9, 257, minSegmentRowCount, 2049, group.MaxTableRowCount + 17} {
 		t.Run(fmt.Sprint(rowCount), func(t *testing.T) {
 			seed := fiatshamir.NewRandomSeed()
 			checkSums(t, seed.DeriveWeights(rowCount), group.ShortScalarBits)
-			if rowCount < maxSegmentPointCount {
+			if rowCount < group.MaxTableRowCount {
 				checkSums(t, batch.DrawScalars(rowCount), group.FullScalarBits)
 			}
 		})
@@ -100,11 +100,29 @@ func TestSumsReadOnlyTheirIntervals(t *testing.T) {
 	}
 }
 
-// Equal scalars make all lanes select the same bucket.
+// The fallback would hide a fault of the affine path, and only cost time.
+func TestUniformScalarsNeedNoFallback(t *testing.T) {
+	for rowCount := minSegmentRowCount; rowCount < 20_000; rowCount = rowCount*2 + 3 {
+		seed := fiatshamir.NewRandomSeed()
+		scalars := seed.DeriveWeights(rowCount)
+		column, expected := drawColumn(scalars)
+		sum := publicSum{
+			rows: []partition.Interval{{End: rowCount}}, readers: []ColumnReader{column}, columnsPerReader: 1,
+			scalarBits: group.ShortScalarBits, getScalars: func(target []group.Scalar, start int) { copy(target, scalars[start:]) },
+		}
+		if sums, err := sum.sumSegments(t.Context(), rowCount); err != nil || sums[0].Equal(expected) != 1 {
+			t.Errorf("the sum of %d rows is wrong, or failed with %v", rowCount, err)
+		}
+	}
+}
+
+// Equal scalars select the same buckets, which leaves one addition for each window in a batch.
 func TestEqualScalars(t *testing.T) {
 	one := batch.NewScalar(1)
 	for _, scalar := range []group.Scalar{{}, *one, *new(group.Scalar).Negate(one), batch.DrawScalar()} {
-		checkSums(t, slices.Repeat([]group.Scalar{scalar}, 100), group.FullScalarBits)
+		for _, rowCount := range []int{100, 2 * minSegmentRowCount} {
+			checkSums(t, slices.Repeat([]group.Scalar{scalar}, rowCount), group.FullScalarBits)
+		}
 	}
 }
 
@@ -133,13 +151,13 @@ func TestStalledColumnsDelayNoOtherSum(t *testing.T) {
 			return ctx.Err()
 		}
 		sums.Go(func() {
-			if _, err := VarTimeSumColumns(ctx, []ColumnReader{readRows}, []partition.Interval{{End: 10}}, group.FullScalarBits, func(scalars []group.Scalar, _ int) { clear(scalars) }); err != context.Canceled {
+			if _, err := VarTimeSumColumns(ctx, []ColumnReader{readRows}, []partition.Interval{{End: minSegmentRowCount}}, group.FullScalarBits, func(scalars []group.Scalar, _ int) { clear(scalars) }); err != context.Canceled {
 				t.Errorf("a stalled sum returned %v, expected context.Canceled", err)
 			}
 		})
 	}
 	stalls.Wait()
-	checkSums(t, batch.DrawScalars(10), group.FullScalarBits)
+	checkSums(t, batch.DrawScalars(minSegmentRowCount), group.FullScalarBits)
 	cancel()
 	sums.Wait()
 }

@@ -2,6 +2,8 @@ package msm
 
 import (
 	"context"
+	"errors"
+	"slices"
 
 	"petrel.example/petrel/internal/crypto/batch"
 	"petrel.example/petrel/internal/crypto/group"
@@ -22,9 +24,12 @@ func NewMemoryReader(column []group.CompactPoint) ColumnReader {
 	}
 }
 
-// maxSegmentPointCount bounds the points that are summed together. With their digits,
-// they take 12 MB, which fit the L3 cache.
-const maxSegmentPointCount = 72_000
+const (
+	// maxSegmentPointCount bounds the points that are summed together. With their digits, they take 18 MB.
+	maxSegmentPointCount = 2 * group.MaxTableRowCount
+	// minSegmentRowCount is the length from which batches of affine additions are faster than accumulators.
+	minSegmentRowCount = 512
+)
 
 // segmentBuffer is the memory for summing one segment of rows.
 type segmentBuffer struct {
@@ -67,6 +72,7 @@ type publicSum struct {
 	getScalars       func(scalars []group.Scalar, start int)
 	scalarBits       int
 	segmentRowCount  int
+	offsets          *group.BucketOffsets
 	windowSums       []*group.WindowSums // By column.
 }
 
@@ -120,14 +126,38 @@ func (s *publicSum) readScalars(scalars []group.Scalar, start int) {
 	}
 }
 
+// errUnsuitable reports scalars or points for which batches of affine additions are slow or fail.
+var errUnsuitable = errors.New("msm: the sum needs complete additions")
+
 func (s *publicSum) computeSums(ctx context.Context) ([]*group.Point, error) {
 	rowCount := partition.SumLengths(s.rows)
-	if rowCount == 0 {
-		var identities group.Matrix
-		identities.Reset(1, len(s.readers)*s.columnsPerReader)
-		return identities.GetPoints(), nil
+	if rowCount >= minSegmentRowCount {
+		if sums, err := s.sumSegments(ctx, rowCount); err != errUnsuitable {
+			return sums, err
+		}
 	}
-	s.segmentRowCount = parallel.CountBlocks(rowCount, parallel.CountBlocks(rowCount, maxSegmentPointCount/s.columnsPerReader))
+	return s.accumulateSums(ctx, rowCount)
+}
+
+// accumulateSums takes the same time for any input.
+func (s *publicSum) accumulateSums(ctx context.Context, rowCount int) ([]*group.Point, error) {
+	shapes := []Shape{{ColumnCount: s.columnsPerReader, ScalarBits: s.scalarBits, IsPublic: true}}
+	sums, err := VarTimeAccumulate(ctx, len(s.readers), rowCount, shapes,
+		func(space *batch.Workspace, accumulators []*group.Accumulator, reader, start, end int) error {
+			if err := s.readPoints(reader, &space.Points, &space.Buffer, start, end); err != nil {
+				return err
+			}
+			s.readScalars(space.Scalars[:end-start], start)
+			accumulators[0].VarTimeAdd(&space.Points, space.Scalars[:end-start])
+			return nil
+		})
+	return slices.Concat(sums...), err
+}
+
+func (s *publicSum) sumSegments(ctx context.Context, rowCount int) ([]*group.Point, error) {
+	maxRowCount := min(group.MaxTableRowCount, maxSegmentPointCount/s.columnsPerReader)
+	s.segmentRowCount = parallel.CountBlocks(rowCount, parallel.CountBlocks(rowCount, maxRowCount))
+	s.offsets = group.NewBucketOffsets()
 	for firstRow := 0; firstRow < rowCount; firstRow += s.segmentRowCount {
 		if err := s.addSegment(ctx, firstRow, min(s.segmentRowCount, rowCount-firstRow)); err != nil {
 			return nil, err
@@ -158,15 +188,10 @@ func (s *publicSum) addSegment(ctx context.Context, firstRow, rowCount int) erro
 		return ctx.Err()
 	}
 
-	buffer.digits.Reset(s.segmentRowCount, s.scalarBits)
+	err := s.planAdditions(ctx, &buffer.digits, firstRow, rowCount)
 	for len(s.windowSums) < len(s.readers)*s.columnsPerReader {
-		s.windowSums = append(s.windowSums, group.NewWindowSums(&buffer.digits))
+		s.windowSums = append(s.windowSums, group.NewWindowSums(&buffer.digits, s.offsets))
 	}
-	err := batch.ForEachBlock(ctx, rowCount, func(space *batch.Workspace, start, end int) error {
-		s.readScalars(space.Scalars[:end-start], firstRow+start)
-		buffer.digits.SetRows(start, space.Scalars[:end-start])
-		return nil
-	})
 	readersPerPass := maxSegmentPointCount / (s.segmentRowCount * s.columnsPerReader)
 	for first := 0; first < len(s.readers) && err == nil; first += readersPerPass {
 		err = s.addColumns(ctx, buffer, firstRow, rowCount, first, min(readersPerPass, len(s.readers)-first))
@@ -174,53 +199,52 @@ func (s *publicSum) addSegment(ctx context.Context, firstRow, rowCount int) erro
 	return err
 }
 
-// addColumns loads a segment of some readers into buffer, and then sums each window of each column.
-func (s *publicSum) addColumns(ctx context.Context, buffer *segmentBuffer, firstRow, rowCount, firstReader, readerCount int) error {
-	blockCount, columnCount := parallel.CountBlocks(rowCount, group.BlockPointCount), readerCount*s.columnsPerReader
-	stride := blockCount * group.BlockPointCount
-	buffer.addends.Reset(columnCount * stride)
-	err := batch.ForEachTask(ctx, readerCount*blockCount, func(space *batch.Workspace, task int) error {
-		reader, start := task/blockCount, task%blockCount*group.BlockPointCount
-		end := min(start+group.BlockPointCount, rowCount)
-		if err := s.readPoints(firstReader+reader, &space.Points, &space.Buffer, firstRow+start,
-			firstRow+end); err != nil {
-			return err
-		}
-		for column := range s.columnsPerReader {
-			offset := (reader*s.columnsPerReader + column) * stride
-			buffer.addends.Slice(offset+start, offset+end).Set(&space.Points, column)
-		}
+// planAdditions sets digits from the scalars of a segment.
+func (s *publicSum) planAdditions(ctx context.Context, digits *group.DigitTable, firstRow, rowCount int) error {
+	digits.Reset(rowCount, s.segmentRowCount, s.scalarBits)
+	err := batch.ForEachBlock(ctx, rowCount, func(space *batch.Workspace, start, end int) error {
+		s.readScalars(space.Scalars[:end-start], firstRow+start)
+		digits.SetRows(start, space.Scalars[:end-start])
 		return nil
 	})
 	if err != nil {
 		return err
 	}
-	tasks := planWindowTasks(columnCount, buffer.digits.CountWindows())
-	return parallel.For(ctx, len(tasks), func(_, index int) error {
-		task := tasks[index]
-		points := buffer.addends.Slice(task.column*stride, task.column*stride+rowCount)
-		s.windowSums[firstReader*s.columnsPerReader+task.column].VarTimeAdd(task.firstWindow, task.endWindow, points, &buffer.digits)
+	return runSteps(ctx, digits.CountGroups(), digits.PlanGroup)
+}
+
+// runSteps calls run on all cores, and returns errUnsuitable if a call returns false.
+func runSteps(ctx context.Context, count int, run func(index int) bool) error {
+	return parallel.For(ctx, count, func(_, index int) error {
+		if !run(index) {
+			return errUnsuitable
+		}
 		return nil
 	})
 }
 
-// windowTask is one pass over a column.
-type windowTask struct{ column, firstWindow, endWindow int }
-
-// planWindowTasks covers each window of each column once. Two windows in a task halve the reads
-// from main memory, and three overflow the L2 cache. The last tasks have one, so that the workers finish together.
-func planWindowTasks(columnCount, windowCount int) (tasks []windowTask) {
-	remainingCount := columnCount * windowCount
-	singleCount := parallel.CountWorkers(remainingCount) * 3 / 2
-	for column := range columnCount {
-		for window := 0; window < windowCount; {
-			count := 1
-			if remainingCount > singleCount+1 {
-				count = min(2, windowCount-window)
-			}
-			tasks = append(tasks, windowTask{column, window, window + count})
-			window, remainingCount = window+count, remainingCount-count
+// addColumns loads a segment of some readers into buffer, and then sums each group of windows of each column.
+func (s *publicSum) addColumns(ctx context.Context, buffer *segmentBuffer, firstRow, rowCount, firstReader, readerCount int) error {
+	// The points of a block share an inversion.
+	blockRowCount := group.BlockPointCount * max(1, 4/s.columnsPerReader)
+	blockCount, columnCount := parallel.CountBlocks(rowCount, blockRowCount), readerCount*s.columnsPerReader
+	stride := parallel.CountBlocks(rowCount, group.BlockPointCount) * group.BlockPointCount
+	buffer.addends.Reset(columnCount * stride)
+	err := batch.ForEachTask(ctx, readerCount*blockCount, func(space *batch.Workspace, task int) error {
+		reader, start := task/blockCount, task%blockCount*blockRowCount
+		err := s.readPoints(firstReader+reader, &space.Points, &space.Buffer, firstRow+start, firstRow+min(start+blockRowCount, rowCount))
+		if err == nil {
+			buffer.addends.Slice(reader*s.columnsPerReader*stride+start, columnCount*stride).SetColumns(&space.Points, stride)
 		}
+		return err
+	})
+	if err != nil {
+		return err
 	}
-	return tasks
+	groupCount := buffer.digits.CountGroups()
+	return runSteps(ctx, columnCount*groupCount, func(index int) bool {
+		column := index / groupCount
+		points := buffer.addends.Slice(column*stride, column*stride+rowCount)
+		return s.windowSums[firstReader*s.columnsPerReader+column].VarTimeAdd(index%groupCount, points, &buffer.digits)
+	})
 }

@@ -12,6 +12,9 @@ const maxChainWeight = 3
 // halfCount is the number of vectors in one limb of an element.
 const halfCount = 2
 
+// blockSize is the number of lanes in a vector.
+const blockSize = laneCount / halfCount
+
 // listColumnTerms returns the terms of one column of the unreduced product.
 func listColumnTerms(column int, isSquare bool) (terms []term) {
 	for left := max(0, column-limbCount+1); left <= min(column, limbCount-1); left++ {
@@ -154,7 +157,6 @@ func (g *generator) emitAVX2SignedSums(name, sum, difference string) {
 
 // emitAVX2Transposition emits the body of a Gather or Scatter for records of count limbs.
 func (g *generator) emitAVX2Transposition(count int, isGather bool) {
-	const blockSize = laneCount / 2
 	g.emitLine("var v0, v1, v2, v3 uint64x4\nfor lane := 0; lane < LaneCount; lane += halfLaneCount {")
 	g.emitRepeated(blockSize, "stored# := &records[indices[lane+#]][0]")
 	g.emitLine("half := (*cacheLine)(unsafe.Pointer(&limbs[0][lane]))")
@@ -164,16 +166,48 @@ func (g *generator) emitAVX2Transposition(count int, isGather bool) {
 		if isGather {
 			source, target = target, source
 		}
-		g.emitRepeated(blockSize, "v# = *"+source)
-		for i := 0; i < blockSize; i += 2 {
-			g.emitLine("v%d, v%d = v%[1]d.InterleaveLoGrouped(v%[2]d), v%[1]d.InterleaveHiGrouped(v%[2]d)", i, i+1)
-		}
-		for i := range 2 {
-			g.emitLine("v%d, v%d = joinLowPairs(v%[1]d, v%[2]d), joinHighPairs(v%[1]d, v%[2]d)", i, i+2)
-		}
-		g.emitRepeated(blockSize, "*"+target+" = v#")
+		g.emitAVX2Block(source, target)
 	}
 	g.emitLine("}")
+}
+
+// emitAVX2Block emits a 4x4 transposition. source and target are the addresses of vector #.
+func (g *generator) emitAVX2Block(source, target string) {
+	g.emitRepeated(blockSize, "v# = *"+source)
+	for i := 0; i < blockSize; i += 2 {
+		g.emitLine("v%d, v%d = v%[1]d.InterleaveLoGrouped(v%[2]d), v%[1]d.InterleaveHiGrouped(v%[2]d)", i, i+1)
+	}
+	for i := range 2 {
+		g.emitLine("v%d, v%d = joinLowPairs(v%[1]d, v%[2]d), joinHighPairs(v%[1]d, v%[2]d)", i, i+2)
+	}
+	g.emitRepeated(blockSize, "*"+target+" = v#")
+}
+
+// emitAVX2PairTransposition emits Gather or Scatter of a PairTable.
+func (g *generator) emitAVX2PairTransposition(name string, isGather bool) {
+	g.emitLine("\nfunc %sPairAVX2(t PairTable, pair *Pair, indices *ShortIndices) {", name)
+	g.emitLine("var v0, v1, v2, v3 uint64x4")
+	g.emitLine("for lane := 0; lane < LaneCount; lane += halfLaneCount {")
+	g.emitRepeated(blockSize, "record# := &t[indices[lane+#]]")
+	g.emitLine("half := (*cacheLine)(unsafe.Pointer(&pair[0].lines[0][lane]))")
+	for start := 0; start < laneCount; start += blockSize {
+		source, target := fmt.Sprintf("getBlock(half, (%d+#)*LaneCount)", start), fmt.Sprintf("getBlock(&record#.head, %d)", start)
+		if isGather {
+			source, target = target, source
+		}
+		g.emitAVX2Block(source, target)
+	}
+	const tailLimbs, interleaved = "*getBlock(half, 8*LaneCount), *getBlock(half, 9*LaneCount)", "v0.InterleaveLoGrouped(v1), v0.InterleaveHiGrouped(v1)"
+	if isGather {
+		g.emitLine("v0, v1 = joinTails(record0, record2).AsUint64x4(), joinTails(record1, record3).AsUint64x4()")
+		g.emitLine(tailLimbs + " = " + interleaved)
+	} else {
+		g.emitLine("v0, v1 = " + tailLimbs + "\nv0, v1 = " + interleaved)
+		for lane := range blockSize {
+			g.emitLine("*asTail(record%d) = v%d.AsInt64x4().%s()", lane, lane%2, [...]string{"GetLo", "GetHi"}[lane/2])
+		}
+	}
+	g.emitLine("}\n}")
 }
 
 func (g *generator) emitAVX2() {
@@ -193,4 +227,6 @@ func (g *generator) emitAVX2() {
 	g.emitAVX2SignedSums("doubleAndAddAndSubtract", "a[#].Add(a[#]).Add"+signedB, "a[#].Add(a[#]).Sub"+signedB)
 	g.emitAVX2SignedSums("addAndSubtractAndNegate", sum, "flipSigns("+difference+", signs)")
 	g.emitTranspositions("AVX2", g.emitAVX2Transposition)
+	g.emitAVX2PairTransposition("gather", true)
+	g.emitAVX2PairTransposition("scatter", false)
 }

@@ -114,8 +114,9 @@ func (g *generator) emitBiasedQuotients() {
 	}
 }
 
-// emitAVX512Product emits a multiplication or a squaring. store handles limb # of the result, which is in r.
-func (g *generator) emitAVX512Product(signature string, isSquare bool, store string) {
+// emitAVX512Product emits a multiplication or a squaring. adjust, unless it is empty, changes limb t# before
+// the carry step. store handles limb # of the result, which is in r.
+func (g *generator) emitAVX512Product(signature string, isSquare bool, adjust, store string) {
 	g.isDefined = map[string]bool{}
 	g.emitLine("\nfunc %s {\nk := avx512Constants", signature)
 	rightOperand, terms, emitQuotients := "b", listProductTerms(), g.emitBiasedQuotients
@@ -128,6 +129,10 @@ func (g *generator) emitAVX512Product(signature string, isSquare bool, store str
 	for _, t := range terms {
 		left, right := g.loadLimb("a", t.left, false), g.loadMultiple(g.loadLimb(rightOperand, t.right, false), t.factor, "", "nineteen")
 		g.emitLine("t%d = t%[1]d.Add(%s.Mul(%s))", t.getColumn(), left, right)
+	}
+
+	if adjust != "" {
+		g.emitRepeated(limbCount, adjust)
 	}
 
 	g.emitLine("\n// One carry step gives magnitude 1.")
@@ -242,25 +247,81 @@ func (g *generator) emitAVX512Transposition(count int, isGather bool) {
 	}
 }
 
+// emitAVX512PairTransposition emits a function that transposes the first eight limbs of the records of a PairTable.
+// store handles limb #, which is in v#. The caller completes the function.
+func (g *generator) emitAVX512PairTransposition(signature, source, store string) {
+	g.emitLine("\nfunc %s {", signature)
+	g.emitRepeated(laneCount, "record# := &t[indices[#]]")
+	g.emitLine("limbs := asPairLimbs(pair)")
+	g.emitLine("even, odd := avx512Constants.evenPairs, avx512Constants.oddPairs\nvar v0, v1, v2, v3, v4, v5, v6, v7 int64x8")
+	g.emitRepeated(laneCount, "v# = "+source)
+	for _, distance := range []int{1, 2, 4} {
+		g.emitExchanges(distance, 1)
+	}
+	g.emitRepeated(laneCount, store)
+}
+
+// emitAVX512PairGather emits a function that passes each limb of eight records to the statement of getStore.
+func (g *generator) emitAVX512PairGather(signature string, getStore func(limb int, value string) string) {
+	g.emitAVX512PairTransposition(signature, "*asInt64x8(&record#.head)", "")
+	for limb := range laneCount {
+		g.emitLine("%s", getStore(limb, fmt.Sprint("v", limb)))
+	}
+	// v0 gets the tails of the even lanes, and v1 those of the odd ones.
+	for parity := range 2 {
+		g.emitLine("v%d = v%[1]d.SetLo(joinTails(record%[1]d, record%d)).SetHi(joinTails(record%d, record%d))",
+			parity, parity+2, parity+4, parity+6)
+	}
+	g.emitExchanges(1, laneCount)
+	g.emitLine("%s\n%s\n}", getStore(laneCount, "v0"), getStore(laneCount+1, "v1"))
+}
+
+func (g *generator) emitAVX512PairFunctions() {
+	const parameters = "(t PairTable, pair *Pair, indices *ShortIndices"
+	g.emitAVX512PairGather("gatherPairAVX512"+parameters+")", func(limb int, value string) string {
+		return fmt.Sprintf("limbs[%d] = %s", limb, value)
+	})
+	g.emitAVX512PairGather("subtractRecordsAVX512"+parameters+", minuend *Pair, isNegative Mask)", func(limb int, value string) string {
+		if limb >= limbCount {
+			value = fmt.Sprintf("int64x8{}.Sub(%s).Merge(%[1]s, archsimd.Mask64x8FromBits(uint8(isNegative)))", value)
+		}
+		return fmt.Sprintf("limbs[%d] = asPairLimbs(minuend)[%[1]d].Sub(%s)", limb, value)
+	})
+	g.emitAVX512PairTransposition("scatterPairAVX512"+parameters+")", "limbs[#]", "*asInt64x8(&record#.head) = v#")
+	g.emitLine("v0, v1 = limbs[8], limbs[9]")
+	g.emitExchanges(1, laneCount)
+	for lane := range laneCount {
+		halves := [...]string{"GetLo", "GetHi"}
+		g.emitLine("*asTail(record%d) = v%d.%s().%s()", lane, lane%2, halves[lane/4], halves[lane/2%2])
+	}
+	g.emitLine("}")
+}
+
 func (g *generator) emitAVX512() {
 	g.emitLine("import (\n\"simd/archsimd\"\n\"unsafe\"\n)")
 	const store = "asAVX512Limbs(z)[#] = r"
-	g.emitAVX512Product("multiplyAVX512(z, a, b, aAlias, bAlias *Element)", false, store)
+	g.emitAVX512Product("multiplyAVX512(z, a, b, aAlias, bAlias *Element)", false, "", store)
 	const (
 		fusedParameters = "(sum, difference, c, a, b, aAlias, bAlias *Element, isNegative Mask)"
 		isNegative      = "archsimd.Mask64x8FromBits(uint8(isNegative))"
 	)
-	g.emitAVX512Product("addAndSubtractProductAVX512"+fusedParameters, false,
+	g.emitAVX512Product("addAndSubtractProductAVX512"+fusedParameters, false, "",
 		"c# := asAVX512Limbs(c)[#]\nasAVX512Limbs(sum)[#] = c#.Add(r)\n"+
 			"asAVX512Limbs(difference)[#] = r.Sub(c#).Merge(c#.Sub(r), "+isNegative+")")
-	g.emitAVX512Product("addAndSubtractFromDoubleAVX512"+fusedParameters, false,
+	g.emitAVX512Product("addAndSubtractFromDoubleAVX512"+fusedParameters, false, "",
 		"c# := asAVX512Limbs(c)[#]\nc#, r = c#.Add(c#), int64x8{}.Sub(r).Merge(r, "+isNegative+")\n"+
 			"asAVX512Limbs(sum)[#] = c#.Add(r)\nasAVX512Limbs(difference)[#] = c#.Sub(r)")
-	g.emitAVX512Product("squareAVX512(z, a, aAlias *Element)", true, store)
+	g.emitAVX512Product("squareAVX512(z, a, aAlias *Element)", true, "", store)
+	g.emitAVX512Product("multiplyAndSubtractAVX512(z, a, b, aAlias, bAlias, c *Element)", false,
+		"t# = t#.Sub(asAVX512Limbs(c)[#])", store)
+	g.emitAVX512Product("squareAndSubtractAVX512(z, difference, a, aAlias, c, d *Element)", true,
+		"c# := asAVX512Limbs(c)[#]\nt# = t#.Sub(c#).Sub(c#.Sub(asAVX512Limbs(d)[#]))",
+		store+"\nasAVX512Limbs(difference)[#] = c#.Sub(r)")
 	g.emitAVX512LimbwiseFunctions()
 	g.emitTranspositions("AVX512", g.emitAVX512TranspositionCall)
 	for _, elementCount := range recordElementCounts {
 		g.emitAVX512Transposition(elementCount*limbCount, true)
 		g.emitAVX512Transposition(elementCount*limbCount, false)
 	}
+	g.emitAVX512PairFunctions()
 }

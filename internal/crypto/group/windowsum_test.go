@@ -1,0 +1,84 @@
+package group
+
+import (
+	"slices"
+	"testing"
+)
+
+func planDigits(scalars []Scalar, scalarBits int) (digits *DigitTable, isPlanned bool) {
+	digits = new(DigitTable)
+	digits.Reset(len(scalars), len(scalars), scalarBits)
+	for start := 0; start < len(scalars); start += BlockPointCount {
+		digits.SetRows(start, scalars[start:min(start+BlockPointCount, len(scalars))])
+	}
+	for index := range digits.CountGroups() {
+		if !digits.PlanGroup(index) {
+			return nil, false
+		}
+	}
+	return digits, true
+}
+
+// sumWindows returns nil if an addition fails.
+func sumWindows(m *Matrix, digits *DigitTable, offsets *BucketOffsets) (results []*Point) {
+	var points AddendColumn
+	stride := countPacks(m.rowCount) * laneCount
+	points.Reset(stride * m.columnCount)
+	points.SetColumns(m, stride)
+	for column := range m.columnCount {
+		sums := NewWindowSums(digits, offsets)
+		for index := range digits.CountGroups() {
+			if !sums.VarTimeAdd(index, points.Slice(column*stride, column*stride+m.rowCount), digits) {
+				return nil
+			}
+		}
+		results = append(results, sums.VarTimeFinish())
+	}
+	return results
+}
+
+// The matrices have identities, points of order 2 and 4, and equal and opposite points.
+func TestWindowSumsMatchTheAccumulator(t *testing.T) {
+	s := newSampler(t)
+	for _, rowCount := range []int{1, 8, 21, 100, 1029} {
+		for _, scalarBits := range []int{ShortScalarBits, FullScalarBits} {
+			m, _ := s.drawMatrix(rowCount, 3)
+			scalars := s.drawUniformScalars(rowCount, scalarBits)
+			copy(scalars, s.drawScalars(20, scalarBits))
+			digits, isPlanned := planDigits(scalars, scalarBits)
+			if !isPlanned {
+				t.Fatalf("%d scalars of %d bits have no plan", rowCount, scalarBits)
+			}
+			sums := sumWindows(m, digits, NewBucketOffsets())
+			if sums == nil {
+				t.Fatalf("an addition failed with %d scalars of %d bits", rowCount, scalarBits)
+			}
+			checkSums(t, sums, m.VarTimeSumRows(scalars))
+		}
+	}
+}
+
+func TestWindowSumsReportAFailedAddition(t *testing.T) {
+	s := newSampler(t)
+	var m Matrix
+	m.SetUniformBytes(s.drawBytes(UniformSize), 1)
+	digits, _ := planDigits(s.drawUniformScalars(1, FullScalarBits), FullScalarBits)
+	if sumWindows(&m, digits, newBucketOffsets(&m)) != nil {
+		t.Error("the addition of a point to itself succeeded")
+	}
+}
+
+func TestOnlySkewedScalarsHaveNoPlan(t *testing.T) {
+	s := newSampler(t)
+	for _, rowCount := range []int{512, 1500, 7500, 20_000, MaxTableRowCount} {
+		for _, scalarBits := range []int{ShortScalarBits, FullScalarBits} {
+			scalars := s.drawUniformScalars(rowCount, scalarBits)
+			if _, isPlanned := planDigits(scalars, scalarBits); !isPlanned {
+				t.Errorf("%d uniform scalars of %d bits have no plan", rowCount, scalarBits)
+			}
+			if _, isPlanned := planDigits(slices.Repeat(scalars[:1], rowCount), scalarBits); isPlanned {
+				t.Errorf("%d equal scalars of %d bits have a plan", rowCount, scalarBits)
+			}
+		}
+	}
+}
