@@ -47,7 +47,7 @@ Exit codes: 0 success, 1 a check failed or a request was refused,
 		newStatusCommand(),
 		newTraceCommand(),
 	)
-	root.AddCommand(newVersionCommand(), newStreamRoundCommand(), newStreamSignaturesCommand())
+	root.AddCommand(newVersionCommand(), newStreamRoundCommand(), newStreamSignaturesCommand(), newStreamTokensCommand())
 	return root
 }
 

@@ -1,15 +1,37 @@
 package main
 
 import (
+	"context"
 	"encoding/binary"
 	"encoding/json"
 	"io"
 	"slices"
+
+	"github.com/spf13/cobra"
 )
 
 // The hidden commands exchange messages with sdk/typescript/src/node/native-process.ts. Each has
 // the sizes of a JSON text and of binary data, in four big-endian bytes each, and then both.
 const sdkMessageVersion, maxSDKRequestSize = 1, 64 << 20
+
+// newSDKServerCommand returns a hidden command that calls answerRequest until its input ends.
+func newSDKServerCommand(name, summary string, answerRequest func(context.Context, io.Reader, io.Writer) error) *cobra.Command {
+	return &cobra.Command{
+		Use:    name,
+		Short:  summary,
+		Hidden: true,
+		Args:   cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) (err error) {
+			for err == nil {
+				err = answerRequest(command.Context(), command.InOrStdin(), command.OutOrStdout())
+			}
+			if err == io.EOF {
+				return nil
+			}
+			return err
+		},
+	}
+}
 
 // readSDKRequest decodes the next message's text into request. At the end of input, the error is io.EOF.
 func readSDKRequest(input io.Reader, request any) (data []byte, err error) {

@@ -2,6 +2,7 @@ package main
 
 import (
 	"cmp"
+	"context"
 	"crypto/ed25519"
 	"io"
 	"slices"
@@ -12,26 +13,13 @@ import (
 )
 
 func newStreamSignaturesCommand() *cobra.Command {
-	return &cobra.Command{
-		Use:    "stream-signatures",
-		Short:  "Check and sign submissions for NativeIssuer of the TypeScript package",
-		Hidden: true,
-		Args:   cobra.NoArgs,
-		RunE: func(command *cobra.Command, _ []string) (err error) {
-			for err == nil {
-				err = signNextBatch(command.InOrStdin(), command.OutOrStdout())
-			}
-			if err == io.EOF {
-				return nil
-			}
-			return err
-		},
-	}
+	return newSDKServerCommand("stream-signatures", "Check and sign submissions for NativeIssuer of the TypeScript package",
+		signNextBatch)
 }
 
 // signNextBatch answers one request of sdk/typescript/src/node/native-issuer.ts, which checks labels and issuers.
 // The request's data is the key's seed and the submissions. The answer's is their signatures, with zeros for a failure.
-func signNextBatch(input io.Reader, output io.Writer) error {
+func signNextBatch(_ context.Context, input io.Reader, output io.Writer) error {
 	var request struct {
 		NetworkID protocol.Hash `json:"network_id"`
 		KeyID     protocol.Hash `json:"key_id"` // Absent for the first key.

@@ -1,15 +1,13 @@
 // Installs the result of `npm pack` in an empty project and uses it as the documentation says.
 import assert from "node:assert/strict";
-import { execFile, spawn } from "node:child_process";
-import { copyFile, readdir, readFile, writeFile } from "node:fs/promises";
-import { dirname, join } from "node:path";
+import { spawn } from "node:child_process";
+import { copyFile, readFile, writeFile } from "node:fs/promises";
+import { join } from "node:path";
 import { createInterface } from "node:readline";
 import { test } from "node:test";
-import { promisify } from "node:util";
 import { petrelPath, repositoryDirectory } from "./support/cluster.js";
-import { createTemporaryDirectory, limitToPaths, refuseWith, startNetwork } from "./support/network.js";
-
-const packageDirectory = join(repositoryDirectory, "sdk", "typescript");
+import { limitToPaths, refuseWith, startNetwork } from "./support/network.js";
+import { installPackage, packageDirectory } from "./support/package.js";
 
 const typedProgram = `
   import { DatabaseSync } from "node:sqlite";
@@ -17,6 +15,7 @@ const typedProgram = `
   import { Client, parseNetwork, type Receipt } from "petrel-sdk";
   import { createNativeVerifier, FileStore } from "petrel-sdk/node";
   import { type Charge, runPayoutLoop, SqlOutbox, SqlStore, wrapPostgres, wrapSqlite } from "petrel-sdk/payout";
+  import { PrivateTokenKeys, TokenStore } from "petrel-sdk/token";
   import { verifyReceipt } from "petrel-sdk/protocol";
   const client = new Client(parseNetwork(""));
   const saved = await client.encryptOnce(new FileStore("state"), "key", new Uint8Array(256));
@@ -35,18 +34,12 @@ const typedProgram = `
   // @ts-expect-error The rows of a statement are no refusals.
   outbox.createCharger((query) => query("SELECT 1"));
   await outbox.payDue((query, { outputs }) => query("SELECT $1", [outputs.map(({ payload }) => payload)]));
-  await runPayoutLoop(client, outbox, { verifyRound: createNativeVerifier() });`;
+  const tokens = await TokenStore.open(outbox, new PrivateTokenKeys(""));
+  await outbox.payDue(tokens.wrapPayFunction((query, { payments }) => query("SELECT $1", [payments.map(({ amount }) => amount)])));
+  await runPayoutLoop(client, outbox, { verifyRound: createNativeVerifier(), usesTokens: true });`;
 
 test("the package works in an empty project", async (t) => {
-  const cwd = await createTemporaryDirectory(t);
-  const runCommand = (program, ...commandArguments) => promisify(execFile)(program, commandArguments, { cwd });
-  await writeFile(join(cwd, "package.json"), '{"type": "module"}');
-  await runCommand("npm", "pack", "--ignore-scripts", packageDirectory); // A rebuild would replace files that other tests are reading.
-  const tarball = (await readdir(cwd)).find((name) => name.endsWith(".tgz"));
-  const [os, cpu] = [process.platform, process.arch];
-  await runCommand(join(repositoryDirectory, "scripts/build-npm-package"), dirname(petrelPath), os, cpu, "9.9.9", cwd);
-  const flags = ["--prefer-offline", "--no-audit", "--ignore-scripts"];
-  await runCommand("npm", "install", ...flags, `./${tarball}`, `./petrel-verifier-${os}-${cpu}-9.9.9.tgz`);
+  const { cwd, runCommand } = await installPackage(t);
 
   async function startProjectNetwork(t) {
     const net = await startNetwork(t, 3);

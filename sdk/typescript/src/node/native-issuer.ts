@@ -1,9 +1,9 @@
 // cmd/petrel/streamsignatures.go is the other side.
 import type { Client } from "../client/client.js";
-import { LocalError } from "../client/errors.js";
 import { Issuer } from "../client/issuer.js";
 import { check, type ProofScope, VerificationError } from "../protocol/index.js";
-import { findExecutable, type NativeOptions, NativeProcess } from "./native-process.js";
+import { findExecutable, type NativeOptions } from "./native-process.js";
+import { NativeService } from "./native-service.js";
 
 const SIGNATURE_SIZE = 64;
 const MAX_BATCH_SIZE = 1024;
@@ -21,23 +21,22 @@ interface Batch {
  * If it dies, the calls that it had throw a LocalError, and the next call starts another.
  */
 export class NativeIssuer extends Issuer {
-  readonly #executable: string;
+  readonly #service: NativeService;
   readonly #seed: Uint8Array;
   readonly #waitingBatches: Batch[] = [];
-  readonly #sentBatches: Batch[] = [];
-  #child: NativeProcess | undefined;
+  #sentBatchCount = 0;
 
   /** `key` is a result of parseIssuerKey. For a key in an HSM, use ThreadedIssuer. */
   constructor(client: Client, key: Uint8Array, { executable = findExecutable() }: NativeOptions = {}) {
     check(ArrayBuffer.isView(key), "key must be a result of parseIssuerKey; pass a signer to ThreadedIssuer");
     super(client, key);
-    this.#executable = executable;
+    this.#service = new NativeService(executable, "stream-signatures", "signing");
     this.#seed = new Uint8Array(key);
   }
 
   /** Stops the child process. Call it after the last authorization has finished. */
   close(): void {
-    this.#child?.stopProcess();
+    this.#service.stopProcess();
   }
 
   protected override createSignature(scope: ProofScope, submission: Uint8Array): Promise<Uint8Array> {
@@ -52,45 +51,23 @@ export class NativeIssuer extends Issuer {
   }
 
   #sendBatches(): void {
-    for (const batch of this.#waitingBatches.splice(0, MAX_SENT_BATCHES - this.#sentBatches.length)) {
-      try {
-        this.#child ??= this.#startChild();
-        const submissions = batch.calls.map(({ submission }) => submission);
-        this.#child.sendRequest(batch.scope, [this.#seed, ...submissions]);
-        this.#sentBatches.push(batch);
-      } catch (cause) {
-        for (const { reject } of batch.calls) reject(new LocalError(`cannot start ${this.#executable}`, { cause }));
-        setImmediate(() => this.#sendBatches());
-      }
-    }
-    this.#child?.setIdle(this.#sentBatches.length === 0);
+    for (const batch of this.#waitingBatches.splice(0, MAX_SENT_BATCHES - this.#sentBatchCount)) void this.#signBatch(batch);
   }
 
-  #startChild(): NativeProcess {
-    const child = new NativeProcess(this.#executable, "stream-signatures");
-    void this.#readAnswers(child).catch(String).then((cause) => {
-      child.stopProcess();
-      const error = new LocalError(`${this.#executable} has stopped signing: ${cause}\n${child.log}`.trim());
-      for (const { reject } of this.#sentBatches.splice(0).flatMap(({ calls }) => calls)) reject(error);
-      this.#child = undefined;
-      this.#sendBatches();
-    });
-    return child;
-  }
-
-  /** Returns the cause of the child's end. */
-  async #readAnswers(child: NativeProcess): Promise<string> {
-    for await (const [{ failures }, signatures] of child.readMessages<{ failures: Record<number, string> }>()) {
-      const [{ calls }] = this.#sentBatches;
-      const expectedSize = calls.length * SIGNATURE_SIZE;
-      check(signatures.length === expectedSize, `it sent ${signatures.length} bytes, expected ${expectedSize}`);
+  async #signBatch({ scope, calls }: Batch): Promise<void> {
+    this.#sentBatchCount++;
+    try {
+      const data = [this.#seed, ...calls.map(({ submission }) => submission)];
+      const [{ failures }, signatures] =
+        await this.#service.callCommand<{ failures: Record<number, string> }>(scope, data, calls.length * SIGNATURE_SIZE);
       calls.forEach(({ resolve, reject }, index) => {
         if (index in failures) reject(new VerificationError(failures[index]));
         else resolve(signatures.subarray(index * SIGNATURE_SIZE, (index + 1) * SIGNATURE_SIZE));
       });
-      this.#sentBatches.shift();
-      this.#sendBatches();
+    } catch (error) {
+      for (const { reject } of calls) reject(error);
     }
-    return child.ending;
+    this.#sentBatchCount--;
+    this.#sendBatches();
   }
 }

@@ -10,7 +10,7 @@ export class PayoutError extends Error {
     readonly code:
       | "abandoned" | "wrong_network" | "untrusted_issuer" | "uncharged_input" | "earlier_input" | "conflicting_amendments" | "rolled_back" | "still_publishing"
       | "expired" | "other_account" | "repeated_withdrawal" | "before_start" | "unrecorded_round" | "purged"
-      | "store_busy" | "ranges_lost" | "payment_refused",
+      | "store_busy" | "ranges_lost" | "payment_refused" | "payments_suspended",
     message: string,
     options?: ErrorOptions,
   ) {

@@ -26,7 +26,7 @@ export async function runPayoutLoop(client: Client, store: PayoutStore, options:
     'verifyRound is required: pass createNativeVerifier() of "petrel-sdk/node" to check the proofs, or "signatures-only" to skip them',
   );
   const after = options.after && headerSchema.parse(options.after, "after");
-  const trustedIssuers = options.trustedIssuers ?? (options.allowAnyIssuer ? undefined : client.network.issuers);
+  const trustedIssuers = options.trustedIssuers ?? (options.allowAnyIssuer || options.usesTokens ? undefined : client.network.issuers);
   const trustedKeys = trustedIssuers && parseTrustedIssuers(trustedIssuers);
   store = guardAgainstRollback(store);
   for (;;) {

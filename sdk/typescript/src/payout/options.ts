@@ -16,6 +16,11 @@ export interface PayoutOptions extends RequestOptions {
   allowAnyIssuer?: boolean;
   /** Turns off the error `uncharged_input`. A stolen issuer key can then create outputs, and a store that was emptied pays every round again. */
   allowUnchargedInputs?: boolean;
+  /**
+   * Says that the wallet pays only its own tokens, through a TokenStore. It implies the two options
+   * above, so other wallets can share the network. The store gets no record of their inputs.
+   */
+  usesTokens?: boolean;
   /** The last round that an earlier program has paid. A store without a checkpoint starts after it, and by default at round 1. */
   after?: Header;
   /** Turns off the error `earlier_input`. It confirms that every round up to `after` is paid, so those charges become published without a payment or a refund. */

@@ -95,6 +95,7 @@ export function settleRound(
     if (!options.payPrunedRounds?.includes(round)) throw prunedError;
     checkpoint = addException(checkpoint, header, "paid_pruned");
   }
+  if (options.usesTokens) unchargedIds.clear();
   if (unchargedIds.size > 0 && !options.allowUnchargedInputs) {
     if (!options.payUnchargedRounds?.includes(round)) {
       const finding = `${unchargedIds.size} of the ${header.input_count} inputs of round ${round} have no charge in this store`;

@@ -36,7 +36,7 @@ export function parseCharge<C extends Charge>(charge: C): C {
 }
 
 /** The drivers store a lone surrogate as U+FFFD, so the text would come back changed. */
-function parseText(text: string, name: string): string {
+export function parseText(text: string, name: string): string {
   check(typeof text === "string" && !/\p{Surrogate}/u.test(text), `${name} must be a string without lone surrogates`);
   return text;
 }

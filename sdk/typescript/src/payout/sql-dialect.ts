@@ -15,13 +15,15 @@ export interface SqlDialect {
   encodeText(text: string): string;
   /** Returns the expression for the element at `index` of a row of `listedRows`, which encodeText has made. */
   formatTextColumn(index: number): string;
+  /** The same for bytes in hexadecimal. */
+  formatBytesColumn(index: number): string;
   /** Ends a SELECT. */
   skipLockedRows: string;
   /**
    * Absent in SQLite, whose transactions never overlap.
-   * `charges` follows `checkpoint`, and excludes `chargesShared`.
+   * `charges` follows `checkpoint`, and excludes `chargesShared`. `tokenEpochs` excludes each reader of that table.
    */
-  lockStatements?: Record<"schema" | "checkpoint" | "chargesShared" | "charges", string>;
+  lockStatements?: Record<"schema" | "checkpoint" | "chargesShared" | "charges" | "tokenEpochs", string>;
   /**
    * Starts a transaction without statements of the wallet. A burst outdates the planner's
    * statistics, and it would then scan a whole table for each range.
@@ -36,6 +38,7 @@ export const SQLITE: SqlDialect = {
   listedRows: "json_each($1)",
   encodeText: (text) => bytesToHex(utf8ToBytes(text)), // Some versions cut a JSON string at a null character.
   formatTextColumn: (index) => `CAST(unhex(value->>${index}) AS TEXT)`,
+  formatBytesColumn: (index) => `unhex(value->>${index})`,
   skipLockedRows: "",
 };
 
@@ -46,12 +49,14 @@ export const POSTGRESQL: SqlDialect = {
   listedRows: "jsonb_array_elements($1::text::jsonb)",
   encodeText: (text) => text,
   formatTextColumn: (index) => `value->>${index}`,
+  formatBytesColumn: (index) => `decode(value->>${index}, 'hex')`,
   skipLockedRows: "FOR UPDATE SKIP LOCKED",
   lockStatements: {
     schema: "SELECT pg_advisory_xact_lock(hashtext('petrel_checkpoint'))",
     checkpoint: "LOCK TABLE petrel_checkpoint IN EXCLUSIVE MODE",
     chargesShared: "LOCK TABLE petrel_charges IN ROW EXCLUSIVE MODE",
     charges: "LOCK TABLE petrel_charges IN EXCLUSIVE MODE",
+    tokenEpochs: "LOCK TABLE petrel_token_epochs IN ACCESS EXCLUSIVE MODE",
   },
   beginBulkUpdate: `SELECT set_config(name, 'off', true), set_config('max_parallel_workers_per_gather', '0', true)
     FROM unnest(ARRAY['enable_seqscan', 'enable_sort', 'enable_hashjoin', 'enable_mergejoin', 'jit']) AS name`,

@@ -19,6 +19,7 @@ const MAX_RETRY_DELAY_MS = 600_000;
  *
  * If it throws, it is called with parts of the batch, until the payments that it refuses are isolated.
  * Those stay in the table petrel_outbox with their errors, and are offered again later.
+ * After the PayoutError `payments_suspended`, the batch is not split, and is offered again after a second.
  */
 export type MakePayments = (query: SqlQuery, payments: Payments) => Promise<unknown>;
 
@@ -67,7 +68,8 @@ export class Payer {
       });
       return { rows };
     } catch (error) {
-      if (rows.length === 0 || this.signal?.aborted) throw error;
+      const isSuspended = error instanceof PayoutError && error.code === "payments_suspended";
+      if (rows.length === 0 || isSuspended || this.signal?.aborted) throw error;
       return { rows, refusal: { error } };
     }
   }

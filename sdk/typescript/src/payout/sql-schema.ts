@@ -8,7 +8,9 @@ const RANGE_COLUMNS =
   "round BIGINT NOT NULL, header_hash TEXT NOT NULL, first_index BIGINT NOT NULL, is_committed INTEGER NOT NULL";
 
 /** `packedColumn` holds a whole range, and is not compressed. */
-const SCHEMA: [kind: string, name: string, definition: string, packedColumn?: string][] = [
+export type Relation = [kind: string, name: string, definition: string, packedColumn?: string];
+
+const SCHEMA: Relation[] = [
   ["TABLE", "petrel_checkpoint", "(id INTEGER PRIMARY KEY, checkpoint TEXT NOT NULL)"],
   ["TABLE", "petrel_charges", `(submission_id TEXT PRIMARY KEY, network_id TEXT NOT NULL, account TEXT NOT NULL,
     status TEXT NOT NULL, round BIGINT NOT NULL)`],
@@ -34,17 +36,17 @@ const SCHEMA: [kind: string, name: string, definition: string, packedColumn?: st
  * Creates the missing relations beside the existing ones. IF NOT EXISTS is not enough in PostgreSQL:
  * it searches only the first schema of search_path, and locks the table of an existing index.
  */
-export async function createSchema({ query, dialect }: Transaction): Promise<void> {
+export async function createSchema({ query, dialect }: Transaction, relations = SCHEMA): Promise<void> {
   await checkTextEncoding({ query, dialect });
   const { lockStatements } = dialect;
-  let missing = SCHEMA;
+  let missing = relations;
   if (lockStatements) {
     await query(lockStatements.schema);
     await query(`SELECT set_config('search_path', relnamespace::regnamespace::text, true)
       FROM pg_class WHERE oid = to_regclass('petrel_checkpoint')`);
-    const names = SCHEMA.map(([, name]) => name);
+    const names = relations.map(([, name]) => name);
     const rows = await query("SELECT name FROM unnest($1::text[]) AS name WHERE to_regclass(name) IS NULL", [names]);
-    missing = SCHEMA.filter(([, name]) => rows.some((row) => row.name === name));
+    missing = relations.filter(([, name]) => rows.some((row) => row.name === name));
   }
   for (const [kind, name, definition, packedColumn] of missing) {
     await query(`CREATE ${kind} IF NOT EXISTS ${name} ${definition}`);

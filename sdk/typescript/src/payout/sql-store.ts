@@ -40,7 +40,7 @@ export class SqlStore implements PayoutStore {
   private readonly chargeHistogram = new ChargeHistogram();
 
   protected constructor(
-    protected readonly database: SqlDatabase,
+    readonly database: SqlDatabase,
     private readonly writePayments: WritePayments | undefined,
   ) {}
 
