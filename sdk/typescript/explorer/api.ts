@@ -1,6 +1,7 @@
 // The documents that the page reads from its operator. docs/openapi.yaml has their schemas.
 
-import { adoptedAmendmentsSchema, Configuration, type Network, parseNetwork } from "../src/protocol/index.js";
+import { adoptedAmendmentsSchema, check, Configuration, extendRosters, findOperator, listTerms, type Network, parseNetwork, selectRoster }
+  from "../src/protocol/index.js";
 
 export interface TimelineEvent {
   name: string;
@@ -51,6 +52,8 @@ export interface WorkerStatus {
 
 export interface Status {
   network_id: string;
+  /** The roster of `operator` and `peers`. Absent for that of the network file. */
+  roster_id?: string;
   operator: number;
   version: string;
   state: string;
@@ -73,6 +76,7 @@ export interface Status {
 
 /** The operator's view at one instant. */
 export interface Snapshot {
+  /** It knows the roster changes, and has the roster of `status`. It is replaced only if one of those changes. */
   network: Network;
   status: Status;
   /** The operator has stopped answering, so `status` is its last one. */
@@ -108,8 +112,23 @@ export async function fetchJson<Document>(path: string): Promise<Document> {
 }
 
 async function fetchConfiguration(network: Network): Promise<Configuration> {
-  const { amendments } = await fetchJson<{ amendments: unknown }>("v1/amendments");
-  return new Configuration(network, adoptedAmendmentsSchema.parse(amendments, "amendments"));
+  const { amendments, rosters } = await fetchJson<{ amendments: unknown; rosters?: unknown }>("v1/amendments");
+  return new Configuration(extendRosters(network, rosters), adoptedAmendmentsSchema.parse(amendments, "amendments"));
+}
+
+/** Returns the network of `configuration` with the roster of `status`, or `previous` if that is equivalent. */
+function selectOwnRoster({ network }: Configuration, { roster_id }: Status, previous: Network): Network {
+  const terms = listTerms(network);
+  const selected = selectRoster(network, terms.find(({ id }) => id === roster_id)?.first_label ?? 1);
+  return selected.roster_id === previous.roster_id && terms.length === listTerms(previous).length ? previous : selected;
+}
+
+/** Returns `snapshot` with the roster of `round`, to which the indexes in that round's documents refer. */
+export function selectRoundRoster(snapshot: Snapshot, round: number): Snapshot {
+  const network = selectRoster(snapshot.network, round);
+  if (network.roster_id === snapshot.network.roster_id) return snapshot;
+  const operator = findOperator(network, snapshot.network.operators[snapshot.status.operator - 1]?.identity_key)?.index ?? 0;
+  return { ...snapshot, network, status: { ...snapshot.status, operator, peers: [] } };
 }
 
 /** An operator that resumes after a pause is unready until it has heard its peers again, so a first such status is read again after a delay. */
@@ -125,9 +144,11 @@ export async function fetchSnapshot(previous: Snapshot | undefined): Promise<Sna
   const status = await fetchStatus(previous);
   const clockOffset = Date.parse(status.time) - Date.now();
   const known = previous?.network.network_id === status.network_id ? previous : undefined;
-  const network = known?.network ?? parseNetwork(await fetchJson("v1/network"));
+  let configuration = known?.configuration ?? new Configuration(parseNetwork(await fetchJson("v1/network")));
   const isUnchanged = known?.status.latest_round === status.latest_round && known.status.state === status.state;
-  const configuration = isUnchanged || status.state === "recovering" ? (known?.configuration ?? new Configuration(network)) : await fetchConfiguration(network);
+  if (!isUnchanged && status.state !== "recovering") configuration = await fetchConfiguration(configuration.network);
+  const network = selectOwnRoster(configuration, status, known?.network ?? configuration.network);
+  check(network.roster_id === status.roster_id, "the operator is catching up, and has not proved its roster yet");
   return { network, status, isStale: false, configuration, finalRound: configuration.getSettings(Infinity).final_round || Infinity, clockOffset };
 }
 

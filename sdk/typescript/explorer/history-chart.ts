@@ -1,7 +1,7 @@
 // Draws the history. A column shows the maximum of its rounds and no axis is clipped, so a slow round is always visible.
 
 import { getCutoffTime } from "../src/protocol/index.js";
-import type { Snapshot } from "./api.js";
+import { selectRoundRoster, type Snapshot } from "./api.js";
 import { describeCause } from "./causes.js";
 import { createBar, createElement, createLegend, createPlaceholder, setContent } from "./dom.js";
 import { formatCount, formatDuration, formatTime } from "./format.js";
@@ -63,7 +63,7 @@ function createSlowestList(snapshot: Snapshot, samples: RoundSample[]): HTMLElem
   const items = loaded.sort((a, b) => b.milliseconds - a.milliseconds).slice(0, SLOWEST_ROUND_COUNT).map((sample) => {
     const { round, longestDelay: delay } = sample;
     const link = createElement("a", { id: `slowest-${round}`, href: formatRoute({ round }) }, `Round ${round}`);
-    const cause = delay ? [" ", ...describeCause(snapshot, delay), ` (${formatDuration(1000 * delay.seconds)}).`] : [];
+    const cause = delay ? [" ", ...describeCause(selectRoundRoster(snapshot, round), delay), ` (${formatDuration(1000 * delay.seconds)}).`] : [];
     return createElement("li", {}, link, `: ${describeSample(sample)}.`, ...cause);
   });
   const unloadedCount = samples.length - loaded.length;

@@ -72,7 +72,7 @@ async function pollOperator(): Promise<void> {
   if (!document.hidden || !snapshot) {
     try {
       const current = await fetchSnapshot(snapshot);
-      // Round numbers restart when a successor network takes over the address.
+      // Round numbers restart when a successor network takes over the address, and a roster change renumbers the operators.
       if (current.network !== snapshot?.network) {
         cache = new RoundCache();
         history = new RoundHistory();

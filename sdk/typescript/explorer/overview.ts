@@ -1,6 +1,6 @@
 // The header, the alerts, the countdown and the roster.
 
-import { getCutoffTime, getOpenRound } from "../src/protocol/index.js";
+import { findOperator, findTerm, getCutoffTime, getOpenRound, listTerms } from "../src/protocol/index.js";
 import { getOperatorName, getTime, type Snapshot } from "./api.js";
 import { createBadge, createDescriptionList, createElement, createName, createNotice, createPlaceholder, getElement, setContent, type Tone } from "./dom.js";
 import { formatConstant, formatCount, formatCountdown, formatError, formatSentence, formatTime } from "./format.js";
@@ -32,7 +32,8 @@ function createMarginBadge({ status: { state, failure_margin: margin } }: Snapsh
 /** Links the name of another operator to its explorer. */
 function createOperatorLink({ network, status, configuration }: Snapshot, index: number): HTMLElement {
   const name = createName(getOperatorName(network, index), index);
-  const { api_url } = configuration.getSettings(status.open_round).operators[index - 1];
+  const operator = network.operators[index - 1];
+  const { api_url } = findOperator(findTerm(configuration.listTerms(status.open_round), status.latest_round + 1), operator.identity_key) ?? operator;
   if (index === status.operator || !/^https?:/i.test(api_url)) return name;
   return createElement("a", { id: `operator-${index}`, href: api_url.replace(/\/?$/, "/") + location.hash }, name);
 }
@@ -60,6 +61,8 @@ function* createAlerts({ network, status, finalRound }: Snapshot): Generator<HTM
     yield createNotice("bad", "No quorum.", `This operator does not reach a group of ${network.threshold} ready operators. ${effect}`);
   } else if (status.state === "recovering") {
     yield createNotice("warning", "This operator is catching up.", `Its list of rounds may be incomplete.${cause}`);
+  } else if (status.reason === "retired") {
+    yield createNotice("warning", "This operator has left the network.", `It has only the rounds up to ${status.latest_round}.`);
   } else if (status.state === "halted") {
     yield createNotice("bad", "This operator cannot finish rounds.", `The other operators may still be publishing.${cause}`);
   }
@@ -75,6 +78,13 @@ function* createAlerts({ network, status, finalRound }: Snapshot): Generator<HTM
   if (status.evidence_count > 0) {
     const link = createElement("a", { id: "evidence", href: "v1/evidence", download: "evidence.json" }, "the evidence");
     yield createNotice("warning", "This operator reports misbehaviour.", "Check ", link, " with ", createElement("code", {}, "petrel verify --evidence"), ".");
+  }
+  const [next] = listTerms(network).slice(-1);
+  if (next.id !== (network.roster_id ?? network.network_id)) {
+    const links = next.operators.flatMap(({ index, name, api_url }) => [
+      index === 1 ? "" : ", ", createElement("a", { id: `next-operator-${index}`, href: api_url }, createName(name)),
+    ]);
+    yield createNotice("warning", `The operators change with round ${next.first_label}.`, "From then they are ", ...links, ".");
   }
   if (finalRound !== Infinity) yield createNotice("warning", `Round ${finalRound} is this network's final round.`, `It takes no submission after ${formatTime(getCutoffTime(network, finalRound))}.`);
 }

@@ -1,5 +1,5 @@
 import { getCutoffTime } from "../src/protocol/index.js";
-import { getOperatorName, type PublishedRound, type Round, type Snapshot } from "./api.js";
+import { getOperatorName, type PublishedRound, type Round, selectRoundRoster, type Snapshot } from "./api.js";
 import { createTimelineRows, type TimelineRow } from "./cascade.js";
 import { createCauseLists } from "./causes.js";
 import { createDescriptionList, createElement, createName, createNotice, createPlaceholder, setContent, type Tone } from "./dom.js";
@@ -100,6 +100,6 @@ export function renderRoundDetail(snapshot: Snapshot, selection: Selection, cach
   const round = cache.getRound(snapshot, number);
   const isAbsent = !round || round instanceof Error;
   setContent("round-title", selection.route.invalidValue === undefined ? `Round ${Math.max(number, 1)}` : "No such round");
-  setContent("round-detail", ...(isAbsent ? [createPlaceholder(describeAbsence(snapshot, selection, round))] : createDetail(snapshot, round)));
+  setContent("round-detail", ...(isAbsent ? [createPlaceholder(describeAbsence(snapshot, selection, round))] : createDetail(selectRoundRoster(snapshot, number), round)));
   setContent("round-audit", ...(isAbsent || "phase" in round ? [] : createAudit(round, cache.getTranscriptRefusal(number))));
 }

@@ -1,6 +1,6 @@
 // The verdict on one pasted item. Every final verdict comes from the checks of src/protocol, not from the operator's claim.
 
-import { getCutoffTime, getLabel, type Header, type Network, type ProvenStatus, type Receipt, type SubmissionId, verifyLookupProof, verifyReceipt } from "../src/protocol/index.js";
+import { getCutoffTime, getLabel, type Header, type Network, type ProvenStatus, type Receipt, selectRoster, type SubmissionId, verifyLookupProof, verifyReceipt } from "../src/protocol/index.js";
 import type { TextItem } from "../src/protocol/receipt-text.js";
 import { fetchJson, getTime, type Snapshot } from "./api.js";
 import { type Content, createElement, createNotice, type Tone } from "./dom.js";
@@ -115,7 +115,7 @@ class SubmissionVerdict implements Verdict {
   }
 
   createElement(snapshot: Snapshot): HTMLElement {
-    const signers = this.receipt && `Valid receipt: ${this.receipt.signatures.length} of ${snapshot.network.operators.length} operators signed for submission `;
+    const signers = this.receipt && `Valid receipt: ${this.receipt.signatures.length} of ${selectRoster(snapshot.network, this.receipt.round).operators.length} operators signed for submission `;
     return createNotice(...this.#describeLookup(snapshot), createElement("small", {}, signers ?? "Submission ", createElement("code", {}, this.id)));
   }
 

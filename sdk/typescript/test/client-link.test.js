@@ -20,7 +20,7 @@ async function submitBurst(t, { bytesPerSecond, count, timeoutMs, answerBatch = 
     const controller = new AbortController();
     signal.addEventListener("abort", () => controller.abort());
     const stall = waitForDelay(REQUEST_TIMEOUT_MS).then(() => Promise.reject(new OperatorError("unreachable", "the response stalled")));
-    return Promise.race([link.transfer(200 + LINE_SIZE * batch.length, controller.signal).then(() => answerBatch(operator, batch)), stall]).finally(() => controller.abort());
+    return Promise.race([link.transfer(200 + LINE_SIZE * batch.length, controller.signal).then(() => answerBatch(operator.index, batch)), stall]).finally(() => controller.abort());
   });
   const results = await link.runUntilSettled(Promise.allSettled(Array.from({ length: count }, () => client.submit(submission))), timeoutMs);
   t.diagnostic(`${link.timeMs} ms, ${(link.transferredSize / (LINE_SIZE * count)).toFixed(2)} times the submissions' size`);

@@ -115,7 +115,7 @@ test("the verifier's process ends with a failure of the store, an abort and its 
   const parent = spawn(process.execPath, ["--input-type=module", "--eval", `
     import { createNativeVerifier } from ${JSON.stringify(import.meta.resolve("../dist/node/index.js"))};
     const [executable, network, header] = ${JSON.stringify([executable, wallet.net.network, header])};
-    await createNativeVerifier({ executable })({ network, configuration: {} }, header, {});`], { stdio: "inherit" });
+    await createNativeVerifier({ executable })({ network, configuration: { network } }, header, {});`], { stdio: "inherit" });
   onRequest = () => parent.kill("SIGKILL");
   assert.deepEqual(await once(parent, "exit"), [null, "SIGKILL"]);
   await waitForExit();

@@ -35,8 +35,22 @@ const evaluators = {
   },
 };
 
-for (const fileName of [...Object.keys(evaluators), "supermajority/networks", "supermajority/receipts", "key-epochs/networks"]) {
-  const evaluate = evaluators[fileName.split("/").at(-1)];
+function evaluateChain(file, { known, rosters, header, receipt, lookup }) {
+  try {
+    const network = protocol.extendRosters(protocol.extendRosters(file, known), rosters);
+    if (header) protocol.verifyHeader(network, header);
+    if (receipt) protocol.verifyReceipt(network, receipt);
+    if (lookup) protocol.verifyLookupProof(network, lookup.submission_id, lookup.proof);
+    return "valid";
+  } catch (error) {
+    if (!(error instanceof protocol.VerificationError)) throw error;
+    return error instanceof protocol.RosterForkError ? "fork" : "invalid";
+  }
+}
+
+const laterFileNames = ["supermajority/networks", "supermajority/receipts", "key-epochs/networks", "roster-changes/chains"];
+for (const fileName of [...Object.keys(evaluators), ...laterFileNames]) {
+  const evaluate = { ...evaluators, chains: evaluateChain }[fileName.split("/").at(-1)];
   describe(`vectors/${fileName}.json`, () => {
     const vectors = readVectors(fileName);
     const network = protocol.parseNetwork(vectors.network);

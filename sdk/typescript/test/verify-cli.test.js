@@ -27,7 +27,7 @@ for (const [description, name, editFile, exitCode, output] of [
   ["a port above 65535", "network.json", replaceText(":7101", ":71010"), 2, /peer_address of operator 1/],
   ["a relative path", "manifest.json", replaceText("batches.bin", "../batches.bin"), 1, /class manifest.*not a valid file name/],
   ["a control character", "manifest.json", replaceText("batches.bin", "\u009b2J"), 1, /"\ufffd2J" is not a valid file name/],
-  ["a size of 64 GiB", "manifest.json", resizeFile(2 ** 36), 1, /class manifest.*expected 0 to 65536/],
+  ["a size of 64 GiB", "manifest.json", resizeFile(2 ** 36), 1, /class manifest.*expected 0 to 4194304/],
   ["truncated content", "proof-2.bin", resizeFile(10), 1, /class file_content, position 2, operator 2.*is 10, expected/],
   ["a size of 64 GiB", "outputs.bin", resizeFile(2 ** 36), 1, /class file_content.*size of outputs.bin/],
   ["the type of a named pipe", "previous-inputs.bin", replaceWithPipe, 1, /class file_content.*not a regular file/],

@@ -21,6 +21,7 @@ for (const [file, threadedClasses] of [
   ["supermajority/transcripts", []],
   ["key-epochs/transcripts", []],
   ["key-epochs/activation", []],
+  ["roster-changes/transcripts", []],
   ["later-release", []],
   ["release-0.2.0/activation", []],
   ["release-0.2.0/operators", []],
@@ -35,7 +36,7 @@ for (const [file, threadedClasses] of [
       assert.deepEqual(await getVerdict(network, writeTranscript(context, name, vectors), options), expected);
     });
   for (const vector of vectors.cases) testVector("", vector, { threadCount: 1 });
-  for (const vector of vectors.cases.filter(({ name }) => name === "both labels under the second key")) {
+  for (const vector of vectors.cases.filter(({ name }) => ["both labels under the second key", "supermajority after two changes"].includes(name))) {
     testVector(" on worker threads", vector, { threadCount: 2, rowsPerTask: 1 });
   }
 

@@ -2,27 +2,28 @@ import { ed25519 } from "@noble/curves/ed25519.js";
 import { bytesToHex } from "@noble/hashes/utils.js";
 import {
   AMENDMENT_DELAY, checkRange, computeIssuerId, computeSubmissionId, type Configuration, decodeSubmissionId, getCutoffTime, getLabel,
-  getOpenRound, type Header, type Hex, MAX_INTEGER, type Network, parseSubmissionId, PAYLOAD_SIZE, type ProofScope,
+  getOpenRound, type Header, type Hex, MAX_INTEGER, type Network, type Operator, parseSubmissionId, PAYLOAD_SIZE, type ProofScope,
   type ProvenStatus, type Receipt, splitSubmission, SUBMISSION_ID_SIZE, type SubmissionId, verifyReceipt, ZERO_HASH,
 } from "../protocol/index.js";
 import { hex32, int } from "../protocol/json.js";
 import { raceTasks, type RequestOptions, throwIfAborted, waitForPromise, waitForTimeout } from "./abort.js";
-import type { SendAttempt } from "./attempts.js";
+import { getCurrentLabel, getNextRound } from "./addresses.js";
 import { checkIssuer, checkLabel, prepareMessage, setAuthorization } from "./authorize.js";
 import { Batcher } from "./batcher.js";
 import { fetchNetworkTime } from "./clock.js";
 import { encryptPayload } from "./encrypt.js";
 import { Endpoints, type RoundList } from "./endpoints.js";
 import { ClockError, ignoreRequestError, OperatorError, RequestError, SuccessorError } from "./errors.js";
-import { type BroadcastPlan, Failover, type FailoverPlan, FIRST_ANSWER_GRACE_PERIOD_MS } from "./failover.js";
+import { type BroadcastPlan, type FailoverPlan, FIRST_ANSWER_GRACE_PERIOD_MS } from "./failover.js";
 import { fetchWithFallback, type ReadMirror } from "./fallback.js";
 import { type FollowOptions, followOutputs, followRounds, type Output, type PublishedRound } from "./follow.js";
 import { Handover, type HandoverOptions } from "./handover.js";
-import { HeaderLog } from "./header-log.js";
 import { joinLocation } from "./http.js";
 import { proveFromInputs } from "./input-lookup.js";
 import { fetchLatestRound, type LatestRound } from "./latest.js";
 import type { LinkMeter } from "./link-meter.js";
+import { RosterStore } from "./roster-store.js";
+import { askGroups, type OperatorGroup, Rosters, type SendToOperator } from "./rosters.js";
 import { type Destination, encryptOnce, type SavedSubmission } from "./saved.js";
 import { SharedTasks } from "./shared-tasks.js";
 import type { SubmissionStore } from "./store.js";
@@ -31,6 +32,8 @@ import { UploadWindow } from "./upload-window.js";
 const OUTAGE_RETRY_DELAY_MS = 1000;
 const DEFAULT_RETRY_TIMEOUT_MS = 60_000;
 const REFRESH_TIMEOUT_MS = 5000;
+/** A request for a round with an undetermined roster also fetches the amendments after this delay. Operators that have left can hold it. */
+const ROSTER_CHECK_DELAY_MS = 1000;
 
 export interface ClientOptions extends HandoverOptions {
   /** The roster indexes of the operators to try first, in order. The others follow in random order. */
@@ -39,6 +42,11 @@ export interface ClientOptions extends HandoverOptions {
   hedgeDelayMs?: number;
   /** How long a request is retried while operators refuse it with a retry hint. Default 60,000. */
   retryTimeoutMs?: number;
+  /**
+   * Keeps the verified roster changes across runs. A new client then finds the present operators, and refuses what the keys of a
+   * retired roster sign. The default is the store of the first call of encryptOnce. `onRetry` hears of a failure to read or write it.
+   */
+  rosterStore?: SubmissionStore;
   /** Receives each error after which followOutputs or waitForPublication waits and tries again. */
   onRetry?: (error: Error) => void;
 }
@@ -67,10 +75,10 @@ export type Lookup = ProvenStatus | { status: "pending" };
 export class Client {
   readonly #options: ClientOptions;
   readonly #endpoints: Endpoints;
-  readonly #failover: Failover;
+  readonly #rosters: Rosters;
+  readonly #rosterStore: RosterStore;
   readonly #handover: Handover;
-  /** `#batchers[i]` sends to operator i + 1. */
-  readonly #batchers: Batcher[];
+  readonly #batchers = new Map<Operator, Batcher>();
   readonly #uploadWindow = new UploadWindow();
   readonly #hedgeDelayMs: number;
   /** An exponential moving average of successful attempts. */
@@ -79,7 +87,6 @@ export class Client {
   #predecessor: Client | undefined;
   /** Set while the addresses in `network` are only a mirror's claim. */
   #fetchAgreedFile: ((signal: AbortSignal | undefined) => Promise<Network>) | undefined;
-  readonly #headers = new HeaderLog();
   /** A browser has six connections to an operator, which separate long polls would fill. */
   readonly #roundWaits = new SharedTasks<number, Header>();
   readonly #sourceRefreshes = new SharedTasks<undefined, unknown>();
@@ -97,13 +104,14 @@ export class Client {
     const { preferredEntries = [], hedgeDelayMs = 400, retryTimeoutMs = DEFAULT_RETRY_TIMEOUT_MS } = options;
     this.#options = options;
     this.#endpoints = new Endpoints(network);
-    this.#failover = new Failover(network.operators.length, network.threshold, preferredEntries, retryTimeoutMs);
-    this.#handover = new Handover(this.#endpoints, this.#failover, options);
-    this.#batchers = network.operators.map(({ index }) => new Batcher((signal, batch) => this.#endpoints.postSubmissions(index, signal, batch)));
+    this.#rosters = new Rosters(this.#endpoints, preferredEntries, retryTimeoutMs);
+    this.#handover = new Handover(this.#endpoints, this.#rosters, options);
+    this.#rosterStore = new RosterStore(this.#endpoints, (error) => this.reportRetry(error));
+    this.#rosterStore.attachStore(options.rosterStore);
     this.#hedgeDelayMs = hedgeDelayMs;
   }
 
-  /** The amendments that the client has verified so far. */
+  /** The amendments that the client has verified so far. Its `network` knows the roster changes. */
   get configuration(): Configuration {
     return this.#endpoints.configuration;
   }
@@ -124,7 +132,9 @@ export class Client {
   }
 
   #fetchTime(signal: AbortSignal | undefined): Promise<number> {
-    return this.#followMoves(signal, () => fetchNetworkTime(this.#failover, this.#endpoints, this.network.threshold, signal));
+    // Operators that join can start late, and those that leave can be gone.
+    const listGroups = (): OperatorGroup[] => [this.#rosters.open, this.#rosters.active];
+    return this.#followMoves(signal, () => askGroups(listGroups, (group) => fetchNetworkTime(group, this.#endpoints, signal)));
   }
 
   /** Like #fetchTime, but skips each network that has ended, because its operators may be gone. It refreshes the amendments. */
@@ -154,6 +164,7 @@ export class Client {
    * the round, so a new submission needs either the operators or `label`.
    */
   encryptOnce(store: SubmissionStore, key: string, payload: Uint8Array, { label, signal }: EncryptOptions = {}): Promise<SavedSubmission> {
+    this.#rosterStore.attachStore(store);
     const findDestination = async (): Promise<Destination> => {
       if (label !== undefined) {
         if (!this.#endpoints.keyRing.hasKey(int.parse(label, "label"))) await this.#refreshIfStale({ signal });
@@ -195,21 +206,31 @@ export class Client {
     return this.#uploadWindow.useSlot(signal, ({ acquireSlot, measureAttempt }) => {
       // Well above the usual latency, so that hedging does not double the load on a network that is slow everywhere.
       const hedgeDelayMs = Math.max(this.#hedgeDelayMs, 3 * this.#submitLatencyMs);
-      const sendSubmission: SendAttempt<Receipt> = (operator, signal) => measureAttempt(signal, async () => {
+      const sendSubmission: SendToOperator<Receipt> = (operator, signal) => measureAttempt(signal, async () => {
         const start = performance.now();
-        const receipt = await this.#batchers[operator - 1].sendSubmission(signed, signal);
+        const receipt = await this.#getBatcher(operator).sendSubmission(signed, signal);
         this.#submitLatencyMs += (performance.now() - start - this.#submitLatencyMs) / 8;
         return receipt;
       });
       // The window cannot tell a slow link from a slow operator, so the next submissions try another one.
       const plan = { hedgeDelayMs, signal, acquireSlot, maxLatencyMs: this.#uploadWindow.maxLatencyMs };
-      return this.#followMoves(signal, () => this.#askAny(plan, sendSubmission));
+      const label = getLabel(signed.id);
+      return this.#followMoves(signal, () => this.#askAny(label, plan, sendSubmission, () => [this.#rosters.findSigners(label)]));
     });
   }
 
-  /** Checks offline that a quorum signed for the `submission_id` of `receipt`, a result of JSON.parse. */
+  #getBatcher(operator: Operator): Batcher {
+    const batcher = this.#batchers.get(operator) ?? new Batcher((signal, batch) => this.#endpoints.postSubmissions(operator, signal, batch));
+    this.#batchers.set(operator, batcher);
+    return batcher;
+  }
+
+  /**
+   * Checks offline that a quorum signed for the `submission_id` of `receipt`, a result of JSON.parse. It goes by the
+   * roster changes known so far, so call refreshConfiguration before it checks a receipt from another source.
+   */
   verifyReceipt(receipt: unknown): Receipt {
-    return verifyReceipt(this.network, receipt);
+    return verifyReceipt(this.configuration.network, receipt);
   }
 
   /**
@@ -225,7 +246,7 @@ export class Client {
     const endpoints = this.#endpoints;
     const readMirror: ReadMirror<ProvenStatus> = async (signal) =>
       this.mirror !== undefined && endpoints.hasEnded ? proveFromInputs(this, id, { signal }).catch(ignoreRequestError) : undefined;
-    const askOperators = (signal: AbortSignal): Promise<ProvenStatus> => this.#askAny({ ...plan, signal }, (operator, signal) => endpoints.fetchProvenStatus(operator, signal, id));
+    const askOperators = (signal: AbortSignal): Promise<ProvenStatus> => this.#askAny(getLabel(id) + 1, { ...plan, signal }, (operator, signal) => endpoints.fetchProvenStatus(operator, signal, id));
     const proven = await this.#fetchFromAnySource(0, signal, readMirror, askOperators).catch((error: unknown) => {
       if (!(error instanceof RequestError && error.code === "not_found")) throw error;
       // An unsigned "pending" counts only while no verified header contradicts it.
@@ -241,34 +262,35 @@ export class Client {
 
   /** Throws a ForkError if an operator serves a quorum-signed header that conflicts with `header` or with a recent one. */
   async #compareHeader(header: Header, signal: AbortSignal | undefined, plan: BroadcastPlan<unknown> = { includesFailedOperators: true }): Promise<void> {
-    const holders: number[] = [];
+    const holders: Operator[] = [];
     const laggingRounds = new Set<number>();
-    const compareAnswer: SendAttempt<unknown> = async (operator, signal) => {
+    const compareAnswer: SendToOperator<unknown> = async (operator, signal) => {
       const other = await this.#endpoints.fetchHeader(operator, signal, header.round, 0, header).catch(async (error: unknown) => {
         // The operator may be on a branch that publishes each round later.
         if (error instanceof OperatorError && error.code === "not_found") {
           const latest = await this.#endpoints.fetchLatestHeader(operator, signal);
-          this.#headers.addHeader(latest);
+          this.#endpoints.headers.addHeader(latest);
           if (latest.round + 1 < header.round) laggingRounds.add(latest.round); // The log compares only equal and adjacent rounds.
         }
         throw error;
       });
-      if (other.header_hash !== header.header_hash) this.#headers.recordFork(header, other);
+      if (other.header_hash !== header.header_hash) this.#endpoints.headers.recordFork(header, other);
       holders.push(operator);
     };
-    const askOperators = (signal: AbortSignal | undefined): Promise<unknown> => this.#failover.askAll(signal, compareAnswer, plan);
+    const askOperators = (signal: AbortSignal | undefined): Promise<unknown> =>
+      askGroups(() => this.#rosters.listHolders(header.round), (group) => group.askAll(signal, compareAnswer, plan));
     if (!this.#endpoints.hasEnded) await askOperators(signal);
     // The operators may be gone, so they get only a grace period to show a fork.
     else await raceTasks(signal, (signal) => [askOperators(signal).catch(ignoreRequestError), waitForTimeout(FIRST_ANSWER_GRACE_PERIOD_MS, signal)]);
     if (laggingRounds.size > 0) await this.#logHeaders(holders, [...laggingRounds], signal);
-    this.#headers.addHeader(header);
-    this.#headers.throwIfForked();
+    this.#endpoints.headers.addHeader(header);
+    this.#endpoints.headers.throwIfForked();
   }
 
   /** Adds the headers of `rounds` that `operators` serve within a grace period to the log. */
-  async #logHeaders(operators: number[], rounds: number[], signal: AbortSignal | undefined): Promise<void> {
-    const logHeader = (operator: number, round: number, signal: AbortSignal): Promise<void> =>
-      this.#endpoints.fetchHeader(operator, signal, round).then((header) => this.#headers.addHeader(header), () => undefined);
+  async #logHeaders(operators: Operator[], rounds: number[], signal: AbortSignal | undefined): Promise<void> {
+    const logHeader = (operator: Operator, round: number, signal: AbortSignal): Promise<void> =>
+      this.#endpoints.fetchHeader(operator, signal, round).then((header) => this.#endpoints.headers.addHeader(header), () => undefined);
     await raceTasks<unknown>(signal, (signal) => [
       Promise.all(operators.flatMap((operator) => rounds.map((round) => logHeader(operator, round, signal)))),
       waitForTimeout(FIRST_ANSWER_GRACE_PERIOD_MS, signal),
@@ -300,7 +322,7 @@ export class Client {
   /** Returns the verified header of `round`. If it is not published yet, the error's code is `not_found`. */
   async getRound(round: number, { signal }: RequestOptions = {}): Promise<Header> {
     checkRound(round);
-    const askOperators = (signal: AbortSignal): Promise<Header> => this.#askAny({ signal }, (operator, signal) => this.#endpoints.fetchHeader(operator, signal, round));
+    const askOperators = (signal: AbortSignal): Promise<Header> => this.#askAny(round, { signal }, (operator, signal) => this.#endpoints.fetchHeader(operator, signal, round));
     return this.#fetchFromAnySource(0, signal, (signal) => this.#handover.fetchMirroredHeader(round, signal), askOperators);
   }
 
@@ -317,7 +339,7 @@ export class Client {
     let latest: LatestRound | undefined;
     const fetchConfirmedRound = async (): Promise<LatestRound> => {
       const lastHeader = endpoints.hasEnded && endpoints.configuration.proof?.header;
-      latest = lastHeader ? { header: lastHeader } : await fetchLatestRound(this.#failover, endpoints, signal);
+      latest = lastHeader ? { header: lastHeader } : await this.#askForLatestRound(signal);
       if (latest.unconfirmedError) throw latest.unconfirmedError;
       return latest;
     };
@@ -325,6 +347,17 @@ export class Client {
       if (!latest || !(error instanceof RequestError)) throw error;
       return latest;
     });
+  }
+
+  /** If the answers show that a later roster publishes the next round, it asks that one. */
+  async #askForLatestRound(signal: AbortSignal | undefined): Promise<LatestRound> {
+    const rosters = this.#rosters;
+    const listGroups = (): OperatorGroup[] => rosters.listHolders(getNextRound(this.#endpoints));
+    for (;;) {
+      const { active } = rosters;
+      const latest = await askGroups(listGroups, (group) => fetchLatestRound(group, this.#endpoints, signal));
+      if (rosters.active === active) return latest;
+    }
   }
 
   /**
@@ -345,7 +378,7 @@ export class Client {
     const expectedTime = Math.min(getCutoffTime(this.network, round), Date.now() + 1000 * this.network.round_duration_seconds);
     const longPollUntil = round <= this.#endpoints.configurationRound ? 0 : expectedTime;
     const pollOperators = (signal: AbortSignal): Promise<Header> =>
-      this.#askAny({ signal, longPollUntil }, (operator, signal) => this.#endpoints.waitForHeader(operator, signal, round));
+      this.#askAny(round, { signal, longPollUntil }, (operator, signal) => this.#endpoints.waitForHeader(operator, signal, round));
     const pollIntervalMs = Math.max(this.#options.retryTimeoutMs ?? DEFAULT_RETRY_TIMEOUT_MS, OUTAGE_RETRY_DELAY_MS);
     // A server at an operator's old address can deny the round for ever, so no failure would lead to the new sources.
     const pollSources = async (signal: AbortSignal): Promise<Header> => {
@@ -368,13 +401,13 @@ export class Client {
     );
     const matchesHeader = (): boolean => this.configuration.computeHash(round) === header.configuration_hash;
     if (!matchesHeader() && this.#endpoints.configurationRound < round) {
-      await this.#askAny({ signal }, (operator, signal) => this.#endpoints.adoptAmendments(operator, signal, header)).catch(async (error: unknown) => {
+      await this.#askAny(round, { signal }, (operator, signal) => this.#endpoints.adoptAmendments(operator, signal, header)).catch(async (error: unknown) => {
         await this.#compareHeader(header, signal);
         throw error;
       });
     }
     // Amendments that another signed header covers, and this one does not, show a fork.
-    if (!matchesHeader() && this.configuration.proof) this.#headers.recordFork(header, this.configuration.proof.header);
+    if (!matchesHeader() && this.configuration.proof) this.#endpoints.headers.recordFork(header, this.configuration.proof.header);
     await this.#compareHeader(header, signal);
     return header;
   }
@@ -404,7 +437,7 @@ export class Client {
     const hedgeDelayMs = this.#hedgeDelayMs + (list.count * list.rowSize) / 2000; // The download time at 2 MB/s.
     const endpoints = this.#endpoints;
     const askOperators = (signal: AbortSignal): Promise<Uint8Array[]> =>
-      this.#askAny({ signal, hedgeDelayMs, isExhaustive: true, linkMeter: endpoints.createLinkMeter(list) }, (operator, signal) => endpoints.fetchList(operator, signal, list));
+      this.#askAny(list.round, { signal, hedgeDelayMs, isExhaustive: true, linkMeter: endpoints.createLinkMeter(list) }, (operator, signal) => endpoints.fetchList(operator, signal, list));
     return this.#fetchFromAnySource(hedgeDelayMs, signal, (signal) => this.#handover.fetchMirroredList(list, signal, allowsAnySource), askOperators, endpoints.createLinkMeter(list));
   }
 
@@ -417,20 +450,29 @@ export class Client {
 
   /** Repeats a failed request if the operators turn out to have moved, or the network to have ended. */
   async #followMoves<T>(signal: AbortSignal | undefined, sendRequest: () => Promise<T>): Promise<T> {
+    await this.#rosterStore.waitUntilCurrent();
     const haveSourcesChanged = this.#endpoints.watchSources();
     try {
       return await sendRequest();
     } catch (error) {
       if (!(error instanceof ClockError || error instanceof SuccessorError || (error instanceof RequestError && this.#suggestsMove(error)))) throw error;
       await this.#refreshSources(signal);
-      if (!haveSourcesChanged()) throw error;
-      return sendRequest();
+      if (!haveSourcesChanged()) this.#throwFailure(error);
+      return await sendRequest();
+    } finally {
+      await this.#rosterStore.waitUntilCurrent();
     }
+  }
+
+  /** Throws `error`, or the known fork if that can be the cause of an invalid response. */
+  #throwFailure(error: unknown): never {
+    if (error instanceof RequestError && error.code === "invalid_response") this.#endpoints.headers.throwIfForked();
+    throw error;
   }
 
   /** A quorum's refusal rules out a move, except that a successor at the same addresses denies this network's data. That is checked twice a round. */
   #suggestsMove({ failures, code }: RequestError): boolean {
-    if (failures.filter(({ error }) => error.isRefusal || ["overloaded", "round_full", "too_early"].includes(error.code)).length < this.network.threshold) return true;
+    if (failures.filter(({ error }) => error.isRefusal || ["overloaded", "round_full", "too_early"].includes(error.code)).length < this.#rosters.active.threshold) return true;
     return code === "not_found" && performance.now() - this.#sourceRefreshTime > 500 * this.network.round_duration_seconds;
   }
 
@@ -506,9 +548,19 @@ export class Client {
     this.#options.onRetry?.(error);
   }
 
-  /** Adopts the latest amendments and keys that any responsive operator can prove. Later requests use the amended addresses. */
+  /** Adopts the latest amendments, keys and roster changes that any responsive operator can prove. Later requests use the amended addresses. */
   async refreshConfiguration({ signal }: RequestOptions = {}): Promise<void> {
-    await this.#handover.refreshConfiguration(signal);
+    await this.#rosterStore.waitUntilCurrent();
+    await this.#handover.refreshConfiguration(signal).catch((error: unknown) => this.#throwFailure(error));
+    await this.#rosterStore.waitUntilCurrent();
+  }
+
+  /**
+   * Like refreshConfiguration, but offline: `document` is the result of JSON.parse for a saved /v1/amendments, such as one that ships
+   * with the app. Throws a VerificationError, or a ForkError if its roster changes conflict with the known ones.
+   */
+  adoptAmendments(document: unknown): void {
+    this.#endpoints.adoptDocument(Object(document));
   }
 
   /** Refreshes the amendments twice a round, so that each is known before it applies. If no operator answers, the known ones stay. */
@@ -612,8 +664,25 @@ export class Client {
     return (this.#successor ??= client);
   }
 
-  #askAny<T>(plan: Partial<FailoverPlan>, sendAttempt: SendAttempt<T>): Promise<T> {
-    return this.#failover.askAny({ hedgeDelayMs: this.#hedgeDelayMs, ...plan }, sendAttempt);
+  /** Asks any operator of the rosters that `listGroups` returns, by default those that can hold the data of `round`. */
+  #askAny<T>(
+    round: number, plan: Partial<FailoverPlan>, sendAttempt: SendToOperator<T>, listGroups = () => this.#rosters.listHolders(round),
+  ): Promise<T> {
+    return askGroups(listGroups, (group) => {
+      const sendRequest = (signal: AbortSignal | undefined): Promise<T> => group.askAny({ hedgeDelayMs: this.#hedgeDelayMs, ...plan, signal }, sendAttempt);
+      // No header can determine the roster of a label far in the future.
+      if (this.#endpoints.isRosterDetermined(Math.min(round, getCurrentLabel(this) + 1))) return sendRequest(plan.signal);
+      return raceTasks(plan.signal, (signal) => [sendRequest(signal), this.#failIfReplaced(round, signal)]);
+    });
+  }
+
+  /** Throws a RequestError if the amendments show that another roster signs for `round`. Otherwise it waits for `signal`. */
+  async #failIfReplaced(round: number, signal: AbortSignal): Promise<never> {
+    const signers = this.#rosters.findSigners(round);
+    await waitForTimeout(ROSTER_CHECK_DELAY_MS, signal);
+    await this.#refreshIfStale({ signal });
+    while (this.#rosters.findSigners(round) === signers) await waitForTimeout(Infinity, signal);
+    throw new RequestError([{ operator: 0, error: new OperatorError("unreachable", `another roster signs for round ${round}`) }], false);
   }
 }
 

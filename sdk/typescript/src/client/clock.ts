@@ -1,7 +1,7 @@
 // The time by the operators' clocks. A label from a wrong device clock strands a submission until that round, which can be a year away.
 import type { Endpoints } from "./endpoints.js";
 import { ClockError } from "./errors.js";
-import type { Failover } from "./failover.js";
+import type { OperatorGroup } from "./rosters.js";
 
 /** Two clocks agree if their readings differ by at most this, which covers skew and the latency of the answers. */
 const TOLERANCE_MS = 10_000;
@@ -17,8 +17,9 @@ function findAgreedOffset(offsets: readonly number[], quorum: number): number | 
  * Returns the Unix time in milliseconds on which a quorum of operators agree. Failing that, it returns
  * the device's time if most of the operators that answered confirm it. Throws a ClockError or a RequestError.
  */
-export async function fetchNetworkTime(failover: Failover, endpoints: Endpoints, quorum: number, signal: AbortSignal | undefined): Promise<number> {
-  const offsets = await failover.askAll(
+export async function fetchNetworkTime(group: OperatorGroup, endpoints: Endpoints, signal: AbortSignal | undefined): Promise<number> {
+  const quorum = group.threshold;
+  const offsets = await group.askAll(
     signal,
     (operator, signal) => endpoints.fetchClockOffset(operator, signal),
     { isSufficient: (offsets) => findAgreedOffset(offsets, quorum) !== undefined },

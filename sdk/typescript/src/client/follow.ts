@@ -1,5 +1,5 @@
 // Follows headers and outputs across rounds and successor networks.
-import { check, type Configuration, type Header, headerSchema, type Hex, type Network, type SubmissionId, verifyHeader, ZERO_HASH } from "../protocol/index.js";
+import { check, type Configuration, type Header, headerSchema, type Hex, type Network, selectRoster, type SubmissionId, verifyHeader, ZERO_HASH } from "../protocol/index.js";
 import { int, quoteText } from "../protocol/json.js";
 import type { RequestOptions } from "./abort.js";
 import { ForkError, UntrustedIssuerError } from "./errors.js";
@@ -143,7 +143,7 @@ async function* followNetwork(source: RoundSource, start: Position, plan: Follow
   const retryRequest = <T>(sendRequest: () => Promise<T>): Promise<T> => source.retryDuringOutage(sendRequest, { signal });
   // The network may have ended before start.round, which would then never be published.
   await retryRequest(() => source.refreshConfiguration({ signal }));
-  let previous = start.previous && verifyHeader(source.network, start.previous);
+  let previous = start.previous && verifyKnownHeader(source.configuration.network, start.previous);
   const getLastRound = (): number => (source.configuration.getSettings(Infinity).final_round || Infinity) + extraRoundCount;
   for (let round = start.round; ; round++) {
     const header = await retryRequest(async () => round <= getLastRound() && source.waitForRound(round, { signal })); // The closing amendment can come during the wait.
@@ -166,6 +166,15 @@ async function* followNetwork(source: RoundSource, start: Position, plan: Follow
 function checkCursor({ index, headerHash }: Position, { round, input_count, header_hash }: Header): void {
   check(index <= input_count, `after names output ${index - 1} of round ${round}, which has ${input_count} outputs: ${CURSOR_ADVICE}`);
   check((headerHash ?? header_hash) === header_hash, `after names header ${headerHash} of round ${round}, but the operators serve ${header_hash}: ${CURSOR_ADVICE}`);
+}
+
+/**
+ * Like verifyHeader, but only parses a header that names another roster than `network` gives for its round. It is for
+ * a header that was verified earlier, and that is now only compared: the operators that answer may withhold its roster.
+ */
+export function verifyKnownHeader(network: Network, value: unknown): Header {
+  const header = headerSchema.parse(value, "header");
+  return header.roster_id === selectRoster(network, header.round).roster_id ? verifyHeader(network, header) : header;
 }
 
 /** Throws a ForkError unless `header` continues the chain of `previous`, the header of the round before. */

@@ -1,13 +1,13 @@
 // What a client needs from a network that has ended, when its operators may be gone: "After a handover" in docs/payout-procedures.md.
 import { computeFingerprint, type Header, type Hex, type Network } from "../protocol/index.js";
 import { throwIfAborted, waitForPromise, waitForTimeout } from "./abort.js";
-import type { SendAttempt } from "./attempts.js";
 import { type Endpoints, fetchNetwork, fetchNetworkAt, type RoundList } from "./endpoints.js";
 import { ignoreRequestError, SuccessorError } from "./errors.js";
-import { type Failover, FIRST_ANSWER_GRACE_PERIOD_MS } from "./failover.js";
+import { FIRST_ANSWER_GRACE_PERIOD_MS } from "./failover.js";
 import { fetchWithFallback, type ReadMirror } from "./fallback.js";
 import { fetchText, type HttpRequest, joinLocation } from "./http.js";
 import { findMirrorPart } from "./mirror.js";
+import type { Rosters, SendToOperator } from "./rosters.js";
 
 /** The addresses that are not in use are asked for amendments if no quorum has answered by then. */
 const UNUSED_ADDRESS_DELAY_MS = 1000;
@@ -30,7 +30,7 @@ export class Handover {
 
   constructor(
     private readonly endpoints: Endpoints,
-    private readonly failover: Failover,
+    private readonly rosters: Rosters,
     private readonly options: HandoverOptions,
   ) {}
 
@@ -46,13 +46,14 @@ export class Handover {
 
   /** If no operator answers, a closing amendment or a new address from any other source suffices. Reports whether a quorum answered or the network has ended. */
   async #fetchAmendments(signal: AbortSignal | undefined): Promise<boolean> {
-    const { endpoints } = this;
+    const { endpoints, rosters } = this;
     throwIfAborted(signal);
     if (endpoints.hasEnded) return true;
     const controller = new AbortController();
     const haveSourcesChanged = endpoints.watchSources();
-    const answers = this.failover.askAll(controller.signal, (operator, signal) => endpoints.adoptAmendments(operator, signal));
-    const hasQuorum = answers.then(({ length }) => length >= endpoints.network.threshold, () => false);
+    const group = rosters.open;
+    const answers = group.askAll(controller.signal, (operator, signal) => endpoints.adoptAmendments(operator, signal));
+    const hasQuorum = answers.then(({ length }) => length >= group.threshold, () => false);
     let hasProof = false;
     const adoptProof = async (url: string, request: HttpRequest = { signal: controller.signal }): Promise<void> => {
       await endpoints.adoptAmendmentsAt(url, request);
@@ -69,7 +70,7 @@ export class Handover {
     // A minority of the old operators could hide the closing amendment, and a proof from before the last round can lack later ones.
     async function waitForAnswers(): Promise<boolean> {
       await answers.catch(ignoreRequestError);
-      if (await hasQuorum) return true;
+      if (await hasQuorum) return group === rosters.open; // Operators that have left know nothing of later changes.
       await Promise.race([Promise.allSettled(proofs), waitForTimeout(FIRST_ANSWER_GRACE_PERIOD_MS, controller.signal)]);
       if (!hasProof) await answers;
       return endpoints.hasEnded;
@@ -130,14 +131,15 @@ export class Handover {
   }
 
   /** The ID does not cover addresses, so a quorum of operators must agree on the fingerprint, which does. */
-  async #fetchAgreedNetwork(networkId: Hex, signal: AbortSignal | undefined, fetchFile: SendAttempt<Network>): Promise<Network> {
-    const { threshold } = this.endpoints.network;
+  async #fetchAgreedNetwork(networkId: Hex, signal: AbortSignal | undefined, fetchFile: SendToOperator<Network>): Promise<Network> {
+    const group = this.rosters.active;
+    const { threshold } = group;
     const findAgreedFile = (files: Network[]): Network | undefined => {
       const fingerprints = files.map(computeFingerprint);
       return files.find((_, index) => fingerprints.filter((other) => other === fingerprints[index]).length >= threshold);
     };
     const plan = { isSufficient: (files: Network[]) => findAgreedFile(files) !== undefined, gracePeriodMs: NETWORK_FILE_GRACE_PERIOD_MS };
-    const network = findAgreedFile((await this.failover.askAll(signal, fetchFile, plan).catch(ignoreRequestError)) ?? []);
+    const network = findAgreedFile((await group.askAll(signal, fetchFile, plan).catch(ignoreRequestError)) ?? []);
     if (!network) throw new SuccessorError("successor_unavailable", `fewer than ${threshold} operators serve the same file for network ${networkId}`);
     return network;
   }

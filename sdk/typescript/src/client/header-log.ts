@@ -1,4 +1,4 @@
-import type { Header } from "../protocol/index.js";
+import { type Header, type Hex, isSameRosterChange } from "../protocol/index.js";
 import { ForkError } from "./errors.js";
 
 const MAX_HEADER_COUNT = 1024;
@@ -8,6 +8,28 @@ export class HeaderLog {
   readonly #headers = new Map<number, Header>();
   /** Kept, so that a retry does not succeed merely because the holder of the other header is then down. */
   #fork: ForkError | undefined;
+
+  /** By `roster_id`: the earliest header that names the next roster, and the highest header. */
+  readonly #announcements = new Map<Hex | undefined, Header>();
+  readonly #latestHeaders = new Map<Hex | undefined, Header>();
+
+  /** The round of the highest argument of compareRosterChange, or 0. */
+  get latestRound(): number {
+    return Math.max(0, ...[...this.#latestHeaders.values()].map(({ round }) => round));
+  }
+
+  /** Records a fork if the roster of `header` has named its successor in one round, and not in a later one. */
+  compareRosterChange(header: Header): void {
+    const { roster_id, round } = header;
+    if (round > (this.#latestHeaders.get(roster_id)?.round ?? 0)) this.#latestHeaders.set(roster_id, header);
+    const isEarliest = header.next_roster_id !== undefined && round < (this.#announcements.get(roster_id)?.round ?? Infinity);
+    const previous = this.#announcements.get(roster_id);
+    if (isEarliest) this.#announcements.set(roster_id, header);
+    const announcement = this.#announcements.get(roster_id);
+    for (const other of [header, previous, this.#latestHeaders.get(roster_id)]) {
+      if (announcement && other && other.round >= announcement.round && !isSameRosterChange(announcement, other)) this.recordFork(announcement, other);
+    }
+  }
 
   addHeader(header: Header): void {
     const [previous, known, next] = [-1, 0, 1].map((offset) => this.#headers.get(header.round + offset));

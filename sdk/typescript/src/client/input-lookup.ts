@@ -1,13 +1,12 @@
 // Builds a lookup proof from headers and input lists. Unlike the proofs of the API, a mirror has these too, and no operator can deny them.
 import {
-  type Configuration, createMerklePath, encodeSubmissionId, getLabel, type Header, type LookupProof, type Network, type ProvenStatus,
+  type Configuration, createMerklePath, encodeSubmissionId, getLabel, type Header, type LookupProof, type ProvenStatus,
   type SubmissionId, verifyLookupProof,
 } from "../protocol/index.js";
 import type { RequestOptions } from "./abort.js";
 import { checkHeaderLink } from "./follow.js";
 
 interface InputSource {
-  readonly network: Network;
   readonly configuration: Configuration;
   getRound(round: number, options: RequestOptions): Promise<Header>;
   getInputIds(header: Header, options: RequestOptions): Promise<SubmissionId[]>;
@@ -15,8 +14,9 @@ interface InputSource {
 
 /** Returns undefined if the rounds up to that of the source's configuration do not decide `id`. */
 export async function proveFromInputs(source: InputSource, id: SubmissionId, options: RequestOptions): Promise<ProvenStatus | undefined> {
-  const { network, configuration } = source;
+  const { configuration } = source;
   if (!configuration.proof) return undefined;
+  const { network } = configuration;
   const { header: latest, amendments } = configuration.proof;
   const label = getLabel(id);
   if (label > (configuration.getSettings(Infinity).final_round || Infinity)) return verifyLookupProof(network, id, { rounds: [{ header: latest }], amendments });

@@ -1,7 +1,7 @@
 // "The key of a label" in docs/spec-key-epochs.md.
 import {
   applyKey, check, computeKeyId, GENESIS_KEY_HEADER, type Hex, isKeyDetermined, jointKeySchema, KEY_DELAY, type KeyHeader,
-  type Network, type ProofScope, selectKeyId,
+  type Network, type ProofScope, selectKeyId, selectRoster,
 } from "../protocol/index.js";
 import { optionalArray } from "../protocol/json.js";
 
@@ -23,12 +23,14 @@ export class KeyRing {
     for (const keyId of this.#keyedNetworks.keys()) if (!this.#isNamed(keyId)) this.#keyedNetworks.delete(keyId);
   }
 
-  /** Keeps the elements of `keys`, an operator's JSON list, that the header names. */
-  adoptCommitments(keys: unknown): void {
+  /** Keeps the elements of `keys`, an operator's JSON list, that the header names. `network` knows their rosters. */
+  adoptCommitments(network: Network, keys: unknown): void {
     for (const key of optionalArray(jointKeySchema).parse(keys, "keys").slice(0, MAX_KEY_COUNT)) {
       const keyId = computeKeyId(this.network, key);
       if (!this.#isNamed(keyId) || this.#keyedNetworks.has(keyId)) continue;
-      this.#keyedNetworks.set(keyId, applyKey(this.network, keyId, key));
+      const { key_id, key_first_label = 1, next_key_first_label = 1 } = this.#header;
+      const firstLabel = keyId === key_id ? key_first_label : next_key_first_label;
+      this.#keyedNetworks.set(keyId, applyKey(selectRoster(network, firstLabel), keyId, key));
     }
   }
 

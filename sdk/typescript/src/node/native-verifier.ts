@@ -1,8 +1,8 @@
 // Verifies a round with the Go verifier, in a child process. cmd/petrel/streamround.go is the other side.
 import type { RequestOptions } from "../client/abort.js";
 import { type ErrorCode, ForkError, LocalError, OperatorError, RequestError } from "../client/errors.js";
-import { RANGE_SIZE, type RoundRange, type RoundVerifier, type VerifierSource } from "../client/follow.js";
-import { type Header, PAYLOAD_SIZE, type SubmissionId, verifyHeader } from "../protocol/index.js";
+import { RANGE_SIZE, type RoundRange, type RoundVerifier, type VerifierSource, verifyKnownHeader } from "../client/follow.js";
+import { type Header, listRosterChanges, PAYLOAD_SIZE, type SubmissionId } from "../protocol/index.js";
 import { createPrunedError } from "../verify/audit-error.js";
 import { type Failure, TranscriptError } from "../verify/failure.js";
 import { findExecutable, NativeProcess, type NativeOptions } from "./native-process.js";
@@ -50,7 +50,8 @@ async function* streamRound(
   signal?.throwIfAborted();
   const child = new NativeProcess(executable, "stream-round", signal);
   child.sendRequest({
-    network: source.network, amendments: source.configuration.proof, header, mirror,
+    network: source.network, header, mirror,
+    amendments: { ...source.configuration.proof, rosters: listRosterChanges(source.configuration.network) },
     workers: pool?.workers, worker_secret_path: pool?.secretPath,
   });
   let rowCount = 0;
@@ -82,7 +83,7 @@ async function* streamRound(
 }
 
 /** Returns the error that createRoundVerifier has for the same cause, so that the caller retries the same failures. */
-function convertFailure({ network }: VerifierSource, { round }: Header, failure: FailureMessage): Error {
+function convertFailure({ configuration: { network } }: VerifierSource, { round }: Header, failure: FailureMessage): Error {
   const { class: failureClass, message, position, operator, headers = [] } = failure;
   const createRequestError = (codes: ErrorCode[]): RequestError => {
     const failures = codes.map((code) => ({ operator: 0, error: new OperatorError(code, message) }));
@@ -94,7 +95,7 @@ function convertFailure({ network }: VerifierSource, { round }: Header, failure:
     case "outage":
       return createRequestError(["unreachable"]);
     case "fork":
-      return new ForkError(verifyHeader(network, headers[0]), verifyHeader(network, headers[1]));
+      return new ForkError(verifyKnownHeader(network, headers[0]), verifyKnownHeader(network, headers[1]));
     case "pruned": {
       const codes: ErrorCode[] = failure.has_absent_operator ? ["pruned", "unreachable"] : ["pruned"];
       return createPrunedError(round, createRequestError(codes));

@@ -4,7 +4,8 @@ import { hashMessage, type Hex, list, MAX_INTEGER, str, u64, ZERO_HASH } from ".
 import { check, checkEqual, checkRange } from "./errors.js";
 import * as json from "./json.js";
 import { KEY_DELAY } from "./key-epochs.js";
-import { isAddressText, MAX_ISSUER_COUNT, MAX_ROUND_SIZE, type Network } from "./network.js";
+import { checkRoster, isAddressText, MAX_ISSUER_COUNT, MAX_ROUND_SIZE, type Network } from "./network.js";
+import { applyTerm, computeRosterId, rosterSchema } from "./roster.js";
 import { signatureSchema, verifyQuorum } from "./signatures.js";
 
 export const amendmentSchema = json.object({
@@ -20,6 +21,7 @@ export const amendmentSchema = json.object({
   final_round: json.optional(json.int, 0),
   successor: json.optional(json.hex32, ZERO_HASH),
   key: json.optional(json.object({ id: json.hex32, parent: json.hex32, roster: json.hex32 }), undefined),
+  roster: json.optional(rosterSchema, undefined),
   approvals: json.optionalArray(signatureSchema),
 });
 export type Amendment = json.Parsed<typeof amendmentSchema>;
@@ -40,11 +42,12 @@ export function computeAmendmentDigest(amendment: Amendment): Hex {
     u64(amendment.final_round),
     amendment.successor,
     amendment.key ? [str("key"), amendment.key.id, amendment.key.parent, amendment.key.roster] : [],
+    amendment.roster ? [str("roster"), computeRosterId(amendment.roster)] : [],
   );
 }
 
-/** Requires a well-formed amendment. */
-export function checkAmendment(network: Network, amendment: Amendment): void {
+/** Requires a well-formed amendment. `network` has the roster of the round that adopts it. */
+export function checkAmendment(network: Pick<Network, "operators">, amendment: Amendment): void {
   checkEqual("the amendment version", amendment.version, 1);
   checkRange("expiry_round", amendment.expiry_round, 1, MAX_INTEGER);
   check(amendment.successor === ZERO_HASH || amendment.final_round !== 0, "an amendment has a successor but no final_round");
@@ -57,18 +60,26 @@ export function checkAmendment(network: Network, amendment: Amendment): void {
     checkRange("the operator of an address", operator, 1, network.operators.length);
     check(isAddressText(api_url) && isAddressText(peer_address), `an address of operator ${operator} is not address text`);
   }
-  const { version, expiry_round, key } = amendment;
+  const { version, expiry_round, key, roster } = amendment;
+  if (!key && !roster) return;
+  const bareDigest = computeAmendmentDigest(amendmentSchema.parse({ version, expiry_round, key, roster }, "amendment"));
+  check(computeAmendmentDigest(amendment) === bareDigest, `a ${key ? "key" : "roster"} amendment has another change`);
+  if (roster) checkRoster(roster);
   if (!key) return;
   check(!Object.values(key).includes(ZERO_HASH), "a member of the amendment's key is zero");
   checkRange("expiry_round", expiry_round, 1, MAX_INTEGER - KEY_DELAY);
-  const keyDigest = computeAmendmentDigest(amendmentSchema.parse({ version, expiry_round, key }, "amendment"));
-  check(computeAmendmentDigest(amendment) === keyDigest, "a key amendment has another change");
+  if (roster) checkEqual("key.roster", key.roster, computeRosterId(roster));
 }
 
-/** Requires a well-formed amendment that a quorum has approved, or for a key every operator. */
+/**
+ * Requires a well-formed amendment that a quorum has approved, or for a key every operator of the key's roster.
+ * `network` has the roster of the round that adopts it.
+ */
 export function verifyAmendment(network: Network, amendment: Amendment): void {
   checkAmendment(network, amendment);
-  if (amendment.key) checkEqual("the number of approvals of a key", amendment.approvals.length, network.operators.length);
+  const { key, roster } = amendment;
+  if (key && roster) network = applyTerm(network, { ...roster, id: key.roster });
+  if (key) checkEqual("the number of approvals of a key", amendment.approvals.length, network.operators.length);
   const digest = computeAmendmentDigest(amendment);
   verifyQuorum(network, { type: "amendment", round: amendment.expiry_round, slot: 0, digest }, amendment.approvals);
 }

@@ -14,6 +14,8 @@ export * from "./marker.js";
 export * from "./merkle.js";
 export * from "./network.js";
 export * from "./receipt.js";
+export * from "./roster.js";
+export * from "./roster-chain.js";
 export * from "./signatures.js";
 export * from "./submission.js";
 export * from "./submission-id.js";

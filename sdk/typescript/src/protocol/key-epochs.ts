@@ -1,7 +1,8 @@
 // docs/spec-key-epochs.md: the keys that a header names, and the key of a label.
 
-import { hashMessage, type Hex, list, MAX_INTEGER, ZERO_HASH } from "./bytes.js";
+import { hashMessage, type Hex, list, MAX_INTEGER } from "./bytes.js";
 import { check, checkEqual, checkRange } from "./errors.js";
+import { keyMemberSchemas } from "./header-schema.js";
 import * as json from "./json.js";
 import { checkCommitmentCounts, checkPublicKey } from "./keys.js";
 import type { Network } from "./network-schema.js";
@@ -12,13 +13,6 @@ export const KEY_DELAY = 16;
 export const jointKeySchema = json.object({ commitments: json.array(json.array(json.hex32)) });
 export type JointKey = json.Parsed<typeof jointKeySchema>;
 
-export const keyMemberSchemas = {
-  key_id: json.omissible(json.hex32, ZERO_HASH),
-  key_first_label: json.omissible(json.int, 0),
-  next_key_id: json.omissible(json.hex32, ZERO_HASH),
-  next_key_first_label: json.omissible(json.int, 0),
-  key_lost: json.omissible(json.boolean, false),
-};
 export type KeyMembers = { [Name in keyof typeof keyMemberSchemas]?: json.Parsed<(typeof keyMemberSchemas)[Name]> };
 export const KEY_MEMBER_NAMES = Object.keys(keyMemberSchemas) as (keyof KeyMembers)[];
 
@@ -38,8 +32,8 @@ export function checkKeyMembers(header: KeyHeader): void {
   const { round, key_id, key_first_label = 0, next_key_id, next_key_first_label } = header;
   check(key_id !== undefined, "the header has key members, but no key_id");
   checkRange("key_first_label", key_first_label, 1, round);
-  if (next_key_id === undefined && next_key_first_label === undefined) return;
-  check(next_key_id !== undefined, "the header has next_key_first_label, but no next_key_id");
+  if (next_key_id === undefined && next_key_first_label === undefined && header.next_roster_id === undefined) return;
+  check(next_key_id !== undefined, "the header has next_key_first_label or next_roster_id, but no next_key_id");
   checkRange("next_key_first_label", next_key_first_label ?? 0, round + 1, MAX_INTEGER);
 }
 
@@ -59,7 +53,7 @@ export function computeKeyId({ network_id }: Network, { commitments }: JointKey)
   return hashMessage("key", network_id, list(commitments.map((polynomial) => list(polynomial))));
 }
 
-/** Returns `network` under the key `keyId`. A later key requires `key`, a valid JointKey with that ID. */
+/** Returns `network`, which has the key's roster, under the key `keyId`. A later key requires `key`, a valid JointKey with that ID. */
 export function applyKey(network: Network, keyId: Hex, key: JointKey | undefined): Network {
   if (keyId === network.network_id) return network;
   check(key !== undefined, `the commitments of key ${keyId} are missing`);

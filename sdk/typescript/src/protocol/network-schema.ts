@@ -2,12 +2,9 @@
 
 import { type Hex, ZERO_HASH } from "./bytes.js";
 import * as json from "./json.js";
+import { operatorSchema, type RosterChain } from "./roster-schema.js";
 
-const operatorSchema = json.object(
-  { index: json.int, name: json.string, api_url: json.string, peer_address: json.string, identity_key: json.hex32, share_key: json.hex32 },
-  { rejectUnknown: true },
-);
-export type Operator = json.Parsed<typeof operatorSchema>;
+export type { Operator } from "./roster-schema.js";
 
 const dealingSchema = json.object(
   { commitments: json.array(json.array(json.hex32)), encrypted_shares: json.array(json.hex) },
@@ -38,5 +35,13 @@ export const networkSchema = json.object(
   { rejectUnknown: true },
 );
 
-/** A network file that parseNetwork has validated. In a result of applyKey, `key_id` and `key` replace its first key. */
-export type Network = json.Parsed<typeof networkSchema> & { key_id?: Hex; key?: { commitments: Hex[][] } };
+/**
+ * A network file that parseNetwork has validated. In a result of applyKey, `key_id` and `key` replace its first key.
+ * A result of extendRosters has `roster_chain`. In one of selectRoster, `operators` and `threshold` are of `roster_id`.
+ */
+export type Network = json.Parsed<typeof networkSchema> & {
+  key_id?: Hex;
+  key?: { commitments: Hex[][] };
+  roster_chain?: RosterChain;
+  roster_id?: Hex | undefined;
+};

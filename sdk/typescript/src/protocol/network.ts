@@ -2,12 +2,13 @@
 
 import { ed25519 } from "@noble/curves/ed25519.js";
 import { hexToBytes, utf8ToBytes } from "@noble/hashes/utils.js";
-import { hashMessage, type Hex, list, str, u64 } from "./bytes.js";
+import { hashMessage, type Hex, list, str, u64, ZERO_HASH } from "./bytes.js";
 import { check, checkEqual, checkRange } from "./errors.js";
 import * as json from "./json.js";
 import { checkCommitmentCounts, checkPublicKey } from "./keys.js";
 import { KEY_EPOCH_MARKER, listGenesisMarkers } from "./genesis-marker.js";
 import { type Network, networkSchema, type Operator } from "./network-schema.js";
+import type { Roster } from "./roster.js";
 import { verifyQuorum } from "./signatures.js";
 
 export type { Network, Operator };
@@ -54,7 +55,7 @@ export function computeFingerprint(network: Network): Hex {
 }
 
 /** Reports whether the threshold exceeds a majority of the operators. */
-export function isSupermajority({ threshold, operators }: Network): boolean {
+export function isSupermajority({ threshold, operators }: Omit<Roster, "parent">): boolean {
   return threshold > Math.floor(operators.length / 2) + 1;
 }
 
@@ -122,12 +123,22 @@ function checkParameters(network: Network): void {
   checkEqual("payload_size", network.payload_size, PAYLOAD_SIZE);
   checkThreshold(network);
   checkRange("the number of issuers", network.issuers.length, network.open_admission ? 0 : 1, MAX_ISSUER_COUNT);
-  for (const key of [...network.issuers, ...network.operators.map((operator) => operator.identity_key)]) {
-    check(isSigningKey(key), `the key ${key} is not an Ed25519 point of large order`);
-  }
+  checkSigningKeys([...network.issuers, ...network.operators.map((operator) => operator.identity_key)]);
 }
 
-function checkThreshold(network: Network): void {
+function checkSigningKeys(keys: readonly Hex[]): void {
+  for (const key of keys) check(isSigningKey(key), `the key ${key} is not an Ed25519 point of large order`);
+}
+
+/** Requires a well-formed roster, by "Rosters" in docs/spec-rosters.md. */
+export function checkRoster(roster: Roster): void {
+  check(roster.parent !== ZERO_HASH, "the roster's parent is zero");
+  checkOperators(roster.operators);
+  checkThreshold(roster);
+  checkSigningKeys(roster.operators.map((operator) => operator.identity_key));
+}
+
+function checkThreshold(network: Omit<Roster, "parent">): void {
   const { threshold, operators } = network;
   const isValid = isSupermajority(network)
     ? 3 * threshold > 2 * operators.length && threshold <= operators.length

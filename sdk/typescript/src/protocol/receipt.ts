@@ -5,6 +5,7 @@ import { check, checkEqual, checkRange, VerificationError } from "./errors.js";
 import * as json from "./json.js";
 import { verifyMerklePath } from "./merkle.js";
 import { isSupermajority, type Network } from "./network.js";
+import { selectRoster } from "./roster.js";
 import { signatureSchema, verifyQuorum } from "./signatures.js";
 import { encodeSubmissionId, getLabel, submissionIdSchema } from "./submission-id.js";
 
@@ -53,9 +54,10 @@ export function verifyReceipt(network: Network, value: unknown): Receipt {
   checkEqual("the receipt version", receipt.version, 1);
   checkEqual("the batch label", batch.label, round);
   checkEqual("the label of submission_id", getLabel(submission_id), round);
-  checkBatchHeader(network, batch);
+  const signers = selectRoster(network, round);
+  checkBatchHeader(signers, batch);
   verifyMerklePath(encodeSubmissionId(submission_id), receipt.index, batch.count, receipt.path, batch.root);
-  verifyAcks(network, receipt);
+  verifyAcks(signers, receipt);
   return receipt;
 }
 

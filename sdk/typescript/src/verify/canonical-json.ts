@@ -17,8 +17,10 @@ export function parseCanonicalJson<T extends { version: number }>(name: string, 
   // Without this limit, JSON.parse could allocate an object for every byte.
   checkRange(`the number of values in ${name}`, countValues(bytes), 0, 4096 + Math.floor(bytes.length / 16));
   const value = schema.parse(json.parseText(bytes.toString(), name), name.replace(".json", ""));
-  const canonicalBytes = Buffer.from(`${JSON.stringify(schema.serialize(value))}\n`);
-  check(canonicalBytes.equals(bytes) && !bytes.includes("\\"), `${name} is not in canonical form`);
+  const text = JSON.stringify(schema.serialize(value));
+  const canonicalBytes = Buffer.from(`${text.replace(/[<>&]/g, (character) => `\\u00${character.charCodeAt(0).toString(16)}`)}\n`);
+  const hasOtherEscape = text.includes("\\") && text.replace(/\\["\\]/g, "").includes("\\");
+  check(canonicalBytes.equals(bytes) && !hasOtherEscape, `${name} is not in canonical form`);
   checkRange(`the version of ${name}`, value.version, 1, latestVersion);
   return value;
 }

@@ -2,13 +2,16 @@
 
 import { constants } from "node:os";
 import { Client } from "../client/client.js";
+import { MAX_AMENDMENTS_SIZE } from "../client/endpoints.js";
+import { ignoreRequestError } from "../client/errors.js";
 import { type Network, parseNetwork, ZERO_HASH } from "../protocol/index.js";
+import { parseText } from "../protocol/json.js";
 import { MAX_NETWORK_FILE_SIZE, readText } from "./download.js";
 import { TranscriptError } from "./failure.js";
 import { type Flags, parseFlags, USAGE } from "./flags.js";
 import { ReceiptSet } from "./receipts.js";
 import { type Report, reportFailure, reportReceipts, reportRound } from "./report.js";
-import { type AuditedRound, auditMirror, auditOperators, auditTranscript, followOperators } from "./sources.js";
+import { type AuditedRound, auditMirror, auditOperators, auditTranscript, findRosters, followOperators } from "./sources.js";
 
 const MAX_RECEIPTS_FILE_SIZE = 500 * 2 ** 20;
 
@@ -36,9 +39,9 @@ function readNetwork(path: string): Promise<Network> {
 
 function selectSource(client: Client, { transcript, mirror, follow, first, last, threadCount }: Flags): AsyncGenerator<AuditedRound> {
   const options = { threadCount, onProgress: console.error };
-  if (transcript !== undefined) return auditTranscript(client.network, transcript, options);
+  if (transcript !== undefined) return auditTranscript(client.configuration.network, transcript, options);
   if (follow || first === undefined) return followOperators(client, first, options);
-  return mirror === undefined ? auditOperators(client, { first, last }, options) : auditMirror(client.network, mirror, { first, last }, options);
+  return mirror === undefined ? auditOperators(client, { first, last }, options) : auditMirror(client.configuration.network, mirror, { first, last }, options);
 }
 
 function checkSuccessor({ header, configuration }: AuditedRound, { network_id }: Network): void {
@@ -48,12 +51,23 @@ function checkSuccessor({ header, configuration }: AuditedRound, { network_id }:
   throw new TranscriptError({ class: "wrong_network" }, message);
 }
 
+/** Takes the roster changes from the source of the rounds. */
+async function readReceipts(client: Client, path: string, { transcript, mirror }: Flags): Promise<ReceiptSet> {
+  const text = await readInputFile("receipts file", path, MAX_RECEIPTS_FILE_SIZE, String, true);
+  const location = transcript ?? mirror;
+  if (location === undefined) await client.refreshConfiguration().catch(ignoreRequestError);
+  const { network } = client.configuration;
+  return new ReceiptSet(location === undefined ? network : await findRosters(network, location, transcript === undefined), text);
+}
+
 async function runAudit(flags: Flags): Promise<void> {
   const network = await readNetwork(flags.network);
   const successor = flags.successor === undefined ? undefined : await readNetwork(flags.successor);
-  const receipts =
-    flags.receipts === undefined ? undefined : new ReceiptSet(network, await readInputFile("receipts file", flags.receipts, MAX_RECEIPTS_FILE_SIZE, String, true));
   const client = new Client(network, { onRetry: (error) => console.error(`retrying: ${error.message}`) });
+  if (flags.amendments !== undefined) {
+    await readInputFile("amendments file", flags.amendments, MAX_AMENDMENTS_SIZE, (text) => client.adoptAmendments(parseText(text, "it")));
+  }
+  const receipts = flags.receipts === undefined ? undefined : await readReceipts(client, flags.receipts, flags);
   async function reportRounds(rounds: AsyncGenerator<AuditedRound>, expectedSuccessor?: Network): Promise<void> {
     let lastRound: AuditedRound | undefined;
     for await (const round of rounds) {

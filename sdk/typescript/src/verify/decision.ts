@@ -2,7 +2,7 @@
 
 import {
   type AdoptedAmendment, type Amendment, amendmentSchema, check, checkEqual, checkRange, computeAmendmentDigest, Configuration, hashMessage, type Hex,
-  isStrictlyAscending, list, type Network, signatureSchema, u64, verifyAmendment, verifyQuorum, verifySignature,
+  isStrictlyAscending, list, type Network, selectRoster, signatureSchema, u64, verifyAmendment, verifyQuorum, verifySignature,
 } from "../protocol/index.js";
 import * as json from "../protocol/json.js";
 
@@ -33,6 +33,7 @@ function verifySeal(network: Network, round: number, seal: Seal): Hex {
   const sortKeys = tips.map(({ label, hash }) => String(label).padStart(16, "0") + hash);
   check(isStrictlyAscending(sortKeys), `the tips in ${name} are not strictly ascending`);
   checkRange(`the number of amendments in ${name}`, amendments.length, 0, 16);
+  checkRange(`the number of amendments with a roster in ${name}`, amendments.filter(({ roster }) => roster).length, 0, 1);
   for (const amendment of amendments) verifyAmendment(network, amendment);
   const tipList = list(tips.map(({ label, hash }) => [u64(label), hash]));
   const digest = hashMessage("seal", u64(round), tipList, list(amendments.map(computeAmendmentDigest)));
@@ -51,15 +52,14 @@ export function verifyDecision(network: Network, round: number, decision: Decisi
   verifyQuorum(network, { type: isEarly ? "early commit" : "commit", round, slot: decision.view, digest }, isEarly ? decision.early_commits : decision.commits);
 }
 
-/** Verifies the amendments of the earlier rounds, and extends them by those that a valid `decision` adopts. */
-export function extendConfiguration(network: Network, earlierAmendments: readonly AdoptedAmendment[], decision: Decision): Configuration {
+/** Verifies the amendments of the rounds before `round`. */
+export function verifyEarlierAmendments(network: Network, amendments: readonly AdoptedAmendment[], round: number): Configuration {
   const configuration = new Configuration(network);
-  for (const adopted of earlierAmendments) {
-    checkRange("the round of an earlier amendment", adopted.round, 1, decision.round - 1);
-    verifyAmendment(network, adopted.amendment);
+  for (const adopted of amendments) {
+    checkRange("the round of an earlier amendment", adopted.round, 1, round - 1);
+    verifyAmendment(selectRoster(network, adopted.round), adopted.amendment);
     configuration.append(adopted);
   }
-  for (const amendment of sortAmendments(decision)) configuration.tryAdopt(decision.round, amendment);
   return configuration;
 }
 

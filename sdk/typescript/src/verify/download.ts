@@ -4,17 +4,19 @@ import { createReadStream } from "node:fs";
 import { stat } from "node:fs/promises";
 import { buffer } from "node:stream/consumers";
 import { throwIfAborted, waitForPromise } from "../client/abort.js";
+import { MAX_AMENDMENTS_SIZE } from "../client/endpoints.js";
 import { ForbiddenError, LocalError, MissingFileError, OperatorError, OversizeError } from "../client/errors.js";
 import { fetchBody, type HttpRequest, isUrl, joinLocation } from "../client/http.js";
 import { findMirrorPart } from "../client/mirror.js";
-import { check, checkRange, type Header, headerSchema, type Network, VerificationError, verifyHeader } from "../protocol/index.js";
+import { check, checkRange, extendRosters, type Header, headerSchema, type Network, VerificationError, verifyHeader } from "../protocol/index.js";
+import { parseText } from "../protocol/json.js";
 import { parseCanonicalJson, readCanonicalJson } from "./canonical-json.js";
 import { runCheck } from "./failure.js";
 import { findFile } from "./files.js";
-import { type Manifest, readManifest } from "./manifest.js";
+import { findManifestRoster, type Manifest, MAX_MANIFEST_SIZE, readManifest } from "./manifest.js";
 import type { TranscriptCopy } from "./scratch.js";
 
-export const MAX_DOCUMENT_SIZE = 65_536;
+const MAX_DOCUMENT_SIZE = 65_536;
 export const MAX_NETWORK_FILE_SIZE = 16 << 20;
 /** A transcript has at most this many bytes for each input and operator, plus MAX_OVERHEAD_SIZE. */
 const MAX_ROW_SIZE = 2 ** 10;
@@ -57,7 +59,13 @@ export async function readLatestHeader(network: Network, mirror: string, signal:
   const bytes = await readContent(joinLocation(mirror, "latest.json"), MAX_DOCUMENT_SIZE, signal).catch((error: unknown) => {
     throw error instanceof OversizeError ? new VerificationError(`latest.json exceeds ${MAX_DOCUMENT_SIZE} bytes`) : error;
   });
-  return verifyHeader(network, parseCanonicalJson("latest.json", Buffer.from(bytes), headerSchema, 1));
+  const header = parseCanonicalJson("latest.json", Buffer.from(bytes), headerSchema, 1);
+  return verifyHeader(header.roster_id ? await readRosters(network, joinLocation(mirror, "amendments.json"), signal) : network, header);
+}
+
+/** Returns `network` with the roster changes in the manifest or the amendments at a URL or a path. */
+export async function readRosters(network: Network, location: string, signal: AbortSignal): Promise<Network> {
+  return extendRosters(network, Object(parseText(await readText(location, MAX_AMENDMENTS_SIZE, signal), "the document")).rosters);
 }
 
 /** Returns the part of `mirror` that holds `network`, or else `mirror`. */
@@ -102,10 +110,10 @@ function getMaxTranscriptSize(network: Network, inputCount: number): number {
 export async function downloadTranscript(
   network: Network, url: string, inputCount: number, copy: TranscriptCopy, signal: AbortSignal, checkOffer?: (manifest: Manifest) => void,
 ): Promise<void> {
-  await copyFile(url, "manifest.json", copy, { signal, maxSize: MAX_DOCUMENT_SIZE });
+  await copyFile(url, "manifest.json", copy, { signal, maxSize: MAX_MANIFEST_SIZE });
   const manifest = await readManifest(network, copy.files); // It refuses a file name that could leave the directory.
   const totalSize = manifest.files.reduce((sum, { size }) => sum + size, 0);
-  await runCheck({ class: "manifest" }, () => checkRange("the size of the transcript", totalSize, 0, getMaxTranscriptSize(network, inputCount)));
+  await runCheck({ class: "manifest" }, () => checkRange("the size of the transcript", totalSize, 0, getMaxTranscriptSize(findManifestRoster(network, manifest), inputCount)));
   checkOffer?.(manifest);
   for (const { name, size } of manifest.files) await copyFile(url, name, copy, { signal, maxSize: size });
 }
@@ -132,11 +140,12 @@ export async function copyTranscript(network: Network, location: string, copy: T
       if (!(error instanceof MissingFileError)) throw error;
       return false;
     });
-  const [hasManifest, hasHeader] = [await copyIfPresent("manifest.json", MAX_DOCUMENT_SIZE), await copyIfPresent("header.json", MAX_DOCUMENT_SIZE)];
+  const [hasManifest, hasHeader] = [await copyIfPresent("manifest.json", MAX_MANIFEST_SIZE), await copyIfPresent("header.json", MAX_DOCUMENT_SIZE)];
   if (!hasManifest && !hasHeader && (isUrl(location) || !(await waitForRead(stat(location), signal)).isDirectory())) {
     throw new MissingFileError("not_found", "the location has no transcript");
   }
   const manifest = await readManifest(network, copy.files);
+  network = findManifestRoster(network, manifest);
   // The first copy has the limit of a header, which a false manifest can exceed.
   const listedHeaderSize = manifest.files.find(({ name }) => name === "header.json")?.size ?? 0;
   const header = findCopiedHeader(network, copy);

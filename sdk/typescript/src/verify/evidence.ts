@@ -2,7 +2,7 @@
 
 import {
   applyKey, type Batch, batchSchema, check, checkBatchHeader, checkEqual, checkRange, computeBatchHash, computeMerkleRoot,
-  computeSubmissionId, Configuration, headerSchema, jointKeySchema,
+  computeSubmissionId, Configuration, extendRosters, headerSchema, jointKeySchema, listRosterChanges, selectRoster,
   encodeSubmissionId, isUnsigned, lookupProofSchema, type Network, receiptSchema, signatureSchema, splitSubmission, type Statement, STATEMENT_TYPES,
   SUBMISSION_SIZE, verifyLookupProof, verifyQuorum, verifyReceipt, verifySignature, verifySubmissionIssuer, verifySubmissionProof,
 } from "../protocol/index.js";
@@ -61,6 +61,7 @@ const kinds = new Map<string, [version: number, verifyKind: VerifyKind]>([
  * Verifies evidence, given as the result of JSON.parse, whose files are in `directory`. Runs in the calling thread.
  * Rejects with a VerificationError unless it proves misbehaviour. An accusation of a batch, a shuffle proof or a share
  * after round 16 is refused without its `key_header` or the `configuration` of a refreshed Client, which prove its key.
+ * After a roster change, every item needs that `configuration`.
  */
 export async function verifyEvidence(
   network: Network, value: unknown, directory: string, configuration = new Configuration(network),
@@ -70,6 +71,7 @@ export async function verifyEvidence(
   check(kind !== undefined, `the evidence has the unknown kind ${json.quoteText(evidence.kind)}`);
   const [version, verifyKind] = kind;
   checkEqual("the evidence version", evidence.version, version);
+  network = selectRoster(extendRosters(network, listRosterChanges(configuration.network)), evidence.round);
   if (version === 2) network = applyKey(network, proveKeyId(network, configuration, evidence), evidence.key);
   if (evidence.kind === "invalid_batch") network = { ...network, key_id: proveKeyId(network, configuration, evidence) };
   await verifyKind(network, evidence, directory);

@@ -17,6 +17,7 @@ file. Downloads go to $TMPDIR and are removed afterwards.
   --mirror LOCATION  read the rounds from the mirror at this URL or directory, not from the operators
   --transcript DIR   verify the transcript in this directory, offline, or under a URL
   --receipts FILE    also check that each receipt in FILE was honoured
+  --amendments FILE  start from the rosters and addresses in FILE, a saved /v1/amendments
   --successor FILE   also check that the round's amendments name this network as the successor
   --threads N        the number of threads (default: one for each CPU)
   --json             print each result, and any failure, as one line of JSON
@@ -33,6 +34,7 @@ export interface Flags {
   transcript?: string;
   receipts?: string;
   successor?: string;
+  amendments?: string;
   threadCount?: number;
 }
 
@@ -55,13 +57,14 @@ export function parseFlags(): Flags | undefined {
     options: {
       network: { type: "string", default: process.env.PETREL_NETWORK },
       round: text, from: text, to: text, mirror: text, transcript: text, receipts: text, successor: text, threads: text,
+      amendments: text,
       follow: { type: "boolean" },
       json: { type: "boolean" },
       help: { type: "boolean", short: "h" },
     },
   });
   if (values.help) return undefined;
-  const { network, follow, mirror, receipts, successor } = values;
+  const { network, follow, mirror, receipts, successor, amendments } = values;
   const transcript = values.transcript?.replace(/\/manifest\.json$/, "");
   const round = parseInteger("round", values.round);
   const first = round ?? parseInteger("from", values.from);
@@ -78,5 +81,5 @@ export function parseFlags(): Flags | undefined {
   }
   // The network file is all that the verifier trusts.
   if (isUrl(network)) throw new Error("--network is a URL, expected the path of a file that you trust");
-  return { network, first, last, follow, mirror, transcript, receipts, successor, threadCount: parseInteger("threads", values.threads, 999) };
+  return { network, first, last, follow, mirror, transcript, receipts, successor, amendments, threadCount: parseInteger("threads", values.threads, 999) };
 }

@@ -2,19 +2,22 @@
 
 import { createHash } from "node:crypto";
 import {
-  check, checkEqual, checkRange, encodeField, type Field, type Hex, isStrictlyAscending, list, MAX_INTEGER, type Network, signatureSchema, str, u64,
-  verifySignature,
+  check, checkEqual, checkRange, encodeField, extendRosters, type Field, type Hex, isStrictlyAscending, list, listTerms, MAX_INTEGER,
+  type Network, rosterChangesSchema, selectRoster, signatureSchema, str, u64, verifySignature,
 } from "../protocol/index.js";
 import * as json from "../protocol/json.js";
 import { readCanonicalJson } from "./canonical-json.js";
 import { type Failure, runCheck } from "./failure.js";
 import { checkFileSize, type FileSource, findFile, hashFile, type TranscriptFile } from "./files.js";
 
+export const MAX_MANIFEST_SIZE = 2 ** 22;
+
 const manifestSchema = json.object({
   version: json.int,
   network_id: json.hex32,
   round: json.int,
   files: json.optionalArray(json.object({ name: json.string, size: json.int, hash: json.hex32 })),
+  rosters: rosterChangesSchema,
   signature: signatureSchema,
 });
 export type Manifest = json.Parsed<typeof manifestSchema>;
@@ -32,9 +35,17 @@ export async function readManifest(network: Network, directory: FileSource): Pro
   await runCheck({ class: "wrong_network" }, () => checkEqual("the transcript's network_id", manifest.network_id, network.network_id));
   const digest = computeManifestDigest(manifest);
   await runCheck({ class: "manifest" }, () =>
-    verifySignature(network, { type: "manifest", round: manifest.round, slot: 0, digest }, manifest.signature),
+    verifySignature(findManifestRoster(network, manifest), { type: "manifest", round: manifest.round, slot: 0, digest }, manifest.signature),
   );
   return manifest;
+}
+
+/** Returns `network` with the roster changes of `manifest`, and the roster of its round. */
+export function findManifestRoster(network: Network, { rosters, round }: Manifest): Network {
+  const extended = extendRosters(network, rosters);
+  const expectedCount = listTerms(extended).filter(({ first_label }) => first_label <= round).length - 1;
+  checkEqual("the number of roster changes in the manifest", rosters.length, expectedCount);
+  return selectRoster(extended, round);
 }
 
 /** `Hash(name, ...)` for version 1, and `Hash2(name, ...)` for version 2. */
@@ -47,7 +58,7 @@ export function computeManifestDigest({ version, files }: Manifest): Hex {
 }
 
 function parseManifest(directory: FileSource): Manifest {
-  const manifest = readCanonicalJson(findFile(directory, "manifest.json"), manifestSchema, 65_536, 2);
+  const manifest = readCanonicalJson(findFile(directory, "manifest.json"), manifestSchema, MAX_MANIFEST_SIZE, 2);
   checkRange("the manifest's round", manifest.round, 1, MAX_INTEGER);
   for (const { name, size } of manifest.files) {
     check(/^[a-z][a-z0-9-]{0,31}\.[a-z]{1,8}$/.test(name) && name !== "manifest.json", `${json.quoteText(name)} is not a valid file name`);

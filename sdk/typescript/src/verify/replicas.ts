@@ -3,9 +3,9 @@
 import { MissingFileError, OperatorError } from "../client/errors.js";
 import { isUrl, joinLocation } from "../client/http.js";
 import { type Network, VerificationError } from "../protocol/index.js";
-import { copyFile, getMaxCopySize, MAX_DOCUMENT_SIZE, readContent } from "./download.js";
+import { copyFile, getMaxCopySize, readContent } from "./download.js";
 import { TranscriptError } from "./failure.js";
-import { readManifest, verifyContent } from "./manifest.js";
+import { findManifestRoster, MAX_MANIFEST_SIZE, readManifest, verifyContent } from "./manifest.js";
 import type { TranscriptCopy } from "./scratch.js";
 
 /** These requests miss the second of two replicas that are chosen at random once in 30,000 times. */
@@ -19,7 +19,7 @@ export async function isExplainedByReplicas(error: unknown, location: string, si
   const manifests = new Set<string>();
   for (let count = 0; count < PROBE_COUNT && manifests.size < 2; count++) {
     try {
-      manifests.add(Buffer.from(await readContent(joinLocation(location, "manifest.json"), MAX_DOCUMENT_SIZE, signal)).toString("hex"));
+      manifests.add(Buffer.from(await readContent(joinLocation(location, "manifest.json"), MAX_MANIFEST_SIZE, signal)).toString("hex"));
     } catch (cause) {
       if (!(cause instanceof MissingFileError)) return false;
       manifests.add("");
@@ -41,9 +41,10 @@ export async function completeFromReplicas(network: Network, url: string, copy: 
     }
     throw new OperatorError("unreachable", `the address leads to several replicas, and none has served a matching ${name}`);
   }
-  const { files } = await downloadUntilValid("manifest.json", MAX_DOCUMENT_SIZE, () => readManifest(network, copy.files));
+  const manifest = await downloadUntilValid("manifest.json", MAX_MANIFEST_SIZE, () => readManifest(network, copy.files));
+  network = findManifestRoster(network, manifest);
   let totalSize = 0;
-  for (const entry of files.sort((a, b) => Number(b.name === "header.json") - Number(a.name === "header.json"))) {
+  for (const entry of manifest.files.sort((a, b) => Number(b.name === "header.json") - Number(a.name === "header.json"))) {
     totalSize += entry.size;
     if (totalSize > getMaxCopySize(network, copy)) return; // The verifier refuses the transcript.
     await downloadUntilValid(entry.name, entry.size, () => verifyContent(copy.files, entry));

@@ -1,15 +1,15 @@
 // Verifies a round whose transcript is at the operators, in a mirror or under a URL.
 
 import { throwIfAborted } from "../client/abort.js";
-import { formatApiUrl } from "../client/endpoints.js";
+import { formatApiUrl } from "../client/addresses.js";
 import { ForkError, LocalError, OperatorError, RequestError } from "../client/errors.js";
-import { Failover } from "../client/failover.js";
 import { fetchWithFallback, type ReadMirror } from "../client/fallback.js";
-import type { RoundVerifier } from "../client/follow.js";
+import type { RoundVerifier, VerifierSource } from "../client/follow.js";
 import { joinLocation } from "../client/http.js";
 import { LinkMeter } from "../client/link-meter.js";
+import { askGroups, type OperatorGroup, Rosters } from "../client/rosters.js";
 import { describeUntrustedIssuer, parseTrustedIssuers } from "../client/trusted-issuers.js";
-import type { Header, Hex, Network } from "../protocol/index.js";
+import { type Header, type Hex, type Network, selectRoster } from "../protocol/index.js";
 import { AuditError, createPrunedError } from "./audit-error.js";
 import { copyTranscript, downloadTranscript, locateNetworkInMirror } from "./download.js";
 import type { FileSource } from "./files.js";
@@ -42,7 +42,7 @@ export interface RoundVerifierOptions extends VerifyOptions {
 /** Returns the `verifyRound` option of runPayoutLoop, Client.followOutputs and Client.followRounds. Downloads go to a temporary directory. */
 export function createRoundVerifier({ mirror, trustedIssuers, ...options }: RoundVerifierOptions = {}): RoundVerifier {
   const trustedKeys = trustedIssuers && parseTrustedIssuers(trustedIssuers);
-  async function verifyRound(source: Parameters<RoundVerifier>[0], header: Header, signal: AbortSignal): Promise<VerifiedRound> {
+  async function verifyRound(source: VerifierSource, header: Header, signal: AbortSignal): Promise<VerifiedRound> {
     const askOperators = (signal: AbortSignal): Promise<VerifiedRound> => verifyPublishedRound(source, header, options, signal);
     const root = mirror ?? source.mirror;
     if (root === undefined) return askOperators(signal);
@@ -50,7 +50,7 @@ export function createRoundVerifier({ mirror, trustedIssuers, ...options }: Roun
     const readMirror: ReadMirror<VerifiedRound> = async (signal, onDownloaded) => {
       try {
         const location = await locateNetworkInMirror(source.network, root, signal);
-        return await verifyMirroredRound(source.network, location, header.round, { ...options, onDownloaded }, signal);
+        return await verifyMirroredRound(source.configuration.network, location, header.round, { ...options, onDownloaded }, signal);
       } catch (error) {
         throwIfAborted(signal);
         throwIfUpgradeNeeded(error, header);
@@ -58,7 +58,8 @@ export function createRoundVerifier({ mirror, trustedIssuers, ...options }: Roun
         return void options.onProgress?.(`the mirror has no valid transcript of round ${header.round}, so the operators are asked: ${String(error)}`);
       }
     };
-    const verified = await fetchWithFallback(getHedgeDelayMs(header), signal, readMirror, askOperators, createLinkMeter(source, header)).catch((error: unknown) => {
+    const linkMeter = createLinkMeter(source, createRosters(source).listHolders(header.round)[0], header);
+    const verified = await fetchWithFallback(getHedgeDelayMs(header), signal, readMirror, askOperators, linkMeter).catch((error: unknown) => {
       throwIfUpgradeNeeded(error, header);
       if (!mirrorOutage || !(error instanceof AuditError || error instanceof TranscriptError)) throw error;
       // The operators' verdict is final only once the mirror has answered. Index 0 stands for the mirror.
@@ -80,9 +81,13 @@ function getHedgeDelayMs({ input_count }: Header): number {
   return HEDGE_DELAY_MS + HEDGE_DELAY_PER_INPUT_MS * input_count;
 }
 
-function createLinkMeter(source: Parameters<RoundVerifier>[0], { round, input_count }: Header): LinkMeter {
-  const probeUrls = source.network.operators.map(({ index }) => formatApiUrl(source, index, `rounds/${round}/transcript/submissions.bin`));
-  return new LinkMeter(probeUrls, source.network.threshold, USUAL_FILE_SIZE + METERED_SIZE_PER_INPUT * input_count);
+function createRosters(source: VerifierSource): Rosters {
+  return new Rosters(source, [], RETRY_TIMEOUT_MS);
+}
+
+function createLinkMeter(source: VerifierSource, group: OperatorGroup, { round, input_count }: Header): LinkMeter {
+  const probeUrls = group.operators.map((operator) => formatApiUrl(source, operator, `rounds/${round}/transcript/submissions.bin`));
+  return new LinkMeter(probeUrls, group.threshold, USUAL_FILE_SIZE + METERED_SIZE_PER_INPUT * input_count);
 }
 
 /** No other source can help with an unknown marker. One in the transcript of a later round says nothing about this round. */
@@ -136,11 +141,17 @@ export async function verifyMirroredRound(network: Network, mirror: string, roun
  * Verifies any operator's transcript of `header`. After an invalid one it tries another operator, so that a minority cannot stop the
  * caller. It throws a TranscriptError once a quorum has served invalid ones, and a RequestError if too few serve any.
  */
-export async function verifyPublishedRound(
-  source: Parameters<RoundVerifier>[0], header: Header, options: VerifyOptions, signal: AbortSignal,
+export function verifyPublishedRound(
+  source: VerifierSource, header: Header, options: VerifyOptions, signal: AbortSignal,
 ): Promise<VerifiedRound> {
-  const { network } = source;
-  const failover = new Failover(network.operators.length, network.threshold, [], RETRY_TIMEOUT_MS);
+  const rosters = createRosters(source);
+  return askGroups(() => rosters.listHolders(header.round), (group) => verifyGroupTranscript(source, group, header, options, signal));
+}
+
+async function verifyGroupTranscript(
+  source: VerifierSource, group: OperatorGroup, header: Header, options: VerifyOptions, signal: AbortSignal,
+): Promise<VerifiedRound> {
+  const network = selectRoster(source.configuration.network, header.round);
   const copies: TranscriptCopy[] = [];
   const rejections = new Map<number, Error>();
   /** The operators whose transcripts are unusually large. */
@@ -152,10 +163,11 @@ export async function verifyPublishedRound(
   }
 
   function downloadAny(allowsLargeOffers: boolean): Promise<{ operator: number; copy: TranscriptCopy }> {
-    const plan = { signal, hedgeDelayMs: getHedgeDelayMs(header), isExhaustive: true, linkMeter: createLinkMeter(source, header) };
-    const download = failover.askAny(plan, async (operator, signal) => {
+    const plan = { signal, hedgeDelayMs: getHedgeDelayMs(header), isExhaustive: true, linkMeter: createLinkMeter(source, group, header) };
+    const download = group.askAny(plan, async (member, signal) => {
+      const operator = member.index;
       if (rejections.has(operator)) throw rejections.get(operator);
-      const url = formatApiUrl(source, operator, `rounds/${header.round}/transcript`);
+      const url = formatApiUrl(source, member, `rounds/${header.round}/transcript`);
       const checkOffer = (manifest: Manifest): void => {
         if (allowsLargeOffers || hasUsualSize(network, manifest, header)) return;
         largeOffers.add(operator);
@@ -174,7 +186,7 @@ export async function verifyPublishedRound(
     });
     return download.catch((error: unknown) => {
       if (!(error instanceof RequestError)) throw error;
-      throw [...rejections.values()][network.threshold - 1] ?? findPermanentCause(network, header, error);
+      throw [...rejections.values()][group.threshold - 1] ?? findPermanentCause(group, header, error);
     });
   }
 
@@ -183,14 +195,14 @@ export async function verifyPublishedRound(
     const { operator, copy } = await downloadAny(false).catch((outage: unknown) => {
       if (largeOffers.size === 0 || !(outage instanceof RequestError)) throw outage;
       return downloadAny(true).catch((error: unknown) => {
-        throw error instanceof LocalError && largeOffers.size < network.threshold ? outage : error;
+        throw error instanceof LocalError && largeOffers.size < group.threshold ? outage : error;
       });
     });
     try {
       return checkRound(header.round, await verifyTranscript(network, copy.files, { ...options, signal }));
     } catch (error) {
       throwIfUpgradeNeeded(error, header);
-      if (!(error instanceof TranscriptError || error instanceof AuditError) || rejections.size + 1 >= network.threshold) throw error;
+      if (!(error instanceof TranscriptError || error instanceof AuditError) || rejections.size + 1 >= group.threshold) throw error;
       rejectOperator(operator, error);
       return undefined;
     }
@@ -208,7 +220,7 @@ function hasUsualSize({ operators }: Network, { files }: Manifest, { input_count
 }
 
 /** Returns the cause of a failed download if no retry can remove it, and otherwise `error`. */
-function findPermanentCause({ threshold }: Network, { round }: Header, error: RequestError): unknown {
+function findPermanentCause({ threshold }: OperatorGroup, { round }: Header, error: RequestError): unknown {
   const errors = error.failures.map((failure) => failure.error);
   if (errors.filter(({ code }) => code === "pruned").length >= threshold) {
     return createPrunedError(round, error);

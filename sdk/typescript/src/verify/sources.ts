@@ -10,7 +10,7 @@ import {
   type SubmissionId, ZERO_HASH,
 } from "../protocol/index.js";
 import { AuditError } from "./audit-error.js";
-import { isMissingFile, locateNetworkInMirror, MAX_NETWORK_FILE_SIZE, readLatestHeader, readText } from "./download.js";
+import { isMissingFile, locateNetworkInMirror, MAX_NETWORK_FILE_SIZE, readLatestHeader, readRosters, readText } from "./download.js";
 import { runCheck } from "./failure.js";
 import { type FileSource, findFile, readBytes } from "./files.js";
 import { verifyLocation, verifyMirroredRound, verifyPublishedRound } from "./round-verifier.js";
@@ -36,6 +36,13 @@ async function auditLocation(verifyRound: (onVerified: (files: FileSource) => vo
     inputs = readBytes(file, 0, file.size);
   });
   return { ...verified, readInputIds: async () => splitBytes(inputs, SUBMISSION_ID_SIZE).map((encoding) => decodeSubmissionId(bytesToHex(encoding))) };
+}
+
+/** Returns `network` with the roster changes in a mirror or a transcript. After a failure, the audit names the cause. */
+export async function findRosters(network: Network, location: string, isMirror: boolean): Promise<Network> {
+  const readChain = async (): Promise<Network> => readRosters(
+    network, isMirror ? joinLocation(await locateNetworkInMirror(network, location, signal), "amendments.json") : joinLocation(location, "manifest.json"), signal);
+  return readChain().catch(() => network);
 }
 
 export async function* auditTranscript(network: Network, location: string, options: VerifyOptions): AsyncGenerator<AuditedRound> {

@@ -3,11 +3,11 @@
 import { availableParallelism } from "node:os";
 import { throwIfAborted, waitForPromise } from "../client/abort.js";
 import {
-  adoptedAmendmentsSchema, check, checkEqual, type Configuration, type Header, headerSchema, jointKeySchema, LAST_KNOWN_MARKER,
+  adoptedAmendmentsSchema, check, checkEqual, type Configuration, GENESIS_KEY_HEADER, type Header, headerSchema, jointKeySchema, LAST_KNOWN_MARKER,
   type Network, SUBMISSION_SIZE, verifyHeader, ZERO_HASH,
 } from "../protocol/index.js";
 import * as json from "../protocol/json.js";
-import { decisionSchema, extendConfiguration, verifyDecision } from "./decision.js";
+import { decisionSchema, verifyDecision, verifyEarlierAmendments } from "./decision.js";
 import { type Failure, runCheck, UnknownMarkerError } from "./failure.js";
 import { checkFileSize, type FileSource, splitRange } from "./files.js";
 import { shareSchema, shuffleSchema } from "./format-1/cascade.js";
@@ -16,10 +16,10 @@ import { openMix } from "./format-2/mix.js";
 import { mixSchema } from "./format-2/records.js";
 import { computeInputSet, needsPreviousDecision } from "./input-set.js";
 import { readDecidedIds, readInputIds, verifyInputSet } from "./inputs.js";
-import { readListedJson, readManifest, verifyFiles } from "./manifest.js";
+import { findManifestRoster, readListedJson, readManifest, verifyFiles } from "./manifest.js";
 import type { CheckedRound } from "./mix.js";
 import { verifyOutputs } from "./outputs.js";
-import { verifyRoundKeys } from "./round-keys.js";
+import { adoptDecision, verifyRoundKeys } from "./round-keys.js";
 import { WorkerPool } from "./worker-pool.js";
 
 const SUBMISSIONS_PER_TASK = 64;
@@ -69,6 +69,7 @@ export async function verifyTranscript(network: Network, directory: FileSource, 
 
   // Checks 1 to 4.
   const manifest = await readManifest(network, directory);
+  network = findManifestRoster(network, manifest);
   const header = await readListedJson(directory, manifest, "header.json", headerSchema, 65_536);
   const records = await readListedJson<Records>(directory, manifest, "records.json", manifest.version === 1 ? format1Schema : format2Schema, 2 ** 27);
   const { previous_header: previousHeader, previous_decision: previousDecision, decision } = records;
@@ -81,15 +82,16 @@ export async function verifyTranscript(network: Network, directory: FileSource, 
   await checkPublisher("header", () => checkEqual("the header's round", verifyHeader(network, header).round, round));
   await checkPublisher("previous_header", () => verifyPreviousHeader(network, header, previousHeader));
   await checkPublisher("decision", () => verifyDecision(network, round, decision));
-  const configuration = await checkPublisher("configuration", () => {
-    const extended = extendConfiguration(network, records.amendments, decision);
+  const [configuration, keyMembers] = await checkPublisher("configuration", () => {
+    const extended = verifyEarlierAmendments(network, records.amendments, round);
+    const derived = adoptDecision(extended, previousHeader ?? GENESIS_KEY_HEADER, decision);
     if (previousHeader !== undefined) extended.checkHeader(previousHeader);
     extended.checkHeader(header);
-    return extended;
+    return [extended, derived] as const;
   });
   const unknownMarker = configuration.getSettings(Infinity).markers.findLast((marker) => marker > LAST_KNOWN_MARKER);
   if (unknownMarker !== undefined) throw new UnknownMarkerError(round, unknownMarker, publisher);
-  const keyedNetwork = await checkPublisher("key", () => verifyRoundKeys(network, configuration, header, records));
+  const keyedNetwork = await checkPublisher("key", () => verifyRoundKeys(network, configuration, header, records, keyMembers));
   const authors = mix.listFileAuthors(publisher);
   for (const name of COMMON_FILE_NAMES) authors.set(name, { operator: publisher });
   const files = await verifyFiles(directory, manifest, authors);

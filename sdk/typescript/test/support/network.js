@@ -21,6 +21,8 @@ async function sendCommand(command) {
   return JSON.parse((await responses.next()).value);
 }
 
+export const NEW_OPERATOR = 0;
+
 export function encodePayload(text) {
   return new TextEncoder().encode(text.padEnd(PAYLOAD_SIZE, "\0"));
 }
@@ -145,6 +147,19 @@ async function openNetwork(t, { file, issuerKeyText }) {
     adoptKey() {
       nextRound++;
       return sendCommand({ action: "adoptKey", networkId });
+    },
+    /** Publishes two rounds that adopt a roster of `members`, each a present index or NEW_OPERATOR. Returns its `firstLabel` and `operators`. */
+    changeRoster(members, threshold) {
+      nextRound += 2;
+      return sendCommand({ action: "changeRoster", networkId, members, threshold });
+    },
+    /** Makes `operators` serve a second, empty history. */
+    async forkNetwork(operators) {
+      const forkId = await sendCommand({ action: "fork", networkId, operators });
+      return {
+        publishRound: (amendments) => sendCommand({ action: "publishRound", networkId: forkId, amendments }),
+        changeRoster: (members, threshold) => sendCommand({ action: "changeRoster", networkId: forkId, members, threshold }),
+      };
     },
     async publishRoundsUntil(lastRound) {
       while (nextRound <= lastRound) await this.publishRound();
