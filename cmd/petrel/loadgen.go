@@ -14,8 +14,10 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"petrel.example/petrel/client"
 	"petrel.example/petrel/internal/platform/textfile"
 	"petrel.example/petrel/internal/tool/loadgen"
+	"petrel.example/petrel/protocol"
 )
 
 const (
@@ -67,6 +69,7 @@ rates and a --summary file. Then pass all the files to "petrel loadgen check".`,
 		if config.Network, err = loadNetwork(); err != nil {
 			return err
 		}
+		config.Network = fetchPresentRoster(command.Context(), config.Network)
 		if config.IssuerKey, err = loadIssuerKey(!config.Network.OpenAdmission); err != nil {
 			return err
 		}
@@ -122,7 +125,7 @@ func newLoadgenCheckCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		history := loadgen.NewHistory(network)
+		history := loadgen.NewHistory(newOfflineClient(network).GetRoster())
 		defer history.Close()
 		for _, path := range paths {
 			file, err := os.Open(path)
@@ -231,4 +234,14 @@ func formatOutcomes(counts map[string]int) (text string) {
 func formatLatency(latency loadgen.Latency) string {
 	return fmt.Sprintf("p50 %.0f ms, p90 %.0f ms, p99 %.0f ms, p99.9 %.0f ms, max %.0f ms",
 		1000*latency.P50Seconds, 1000*latency.P90Seconds, 1000*latency.P99Seconds, 1000*latency.P999Seconds, 1000*latency.MaxSeconds)
+}
+
+// fetchPresentRoster returns network with the roster of the next round, as far as the operators prove it.
+func fetchPresentRoster(ctx context.Context, network *protocol.Network) *protocol.Network {
+	source := client.New(network, newClientOptions())
+	defer source.Close()
+	if source.GetOpenRound() > protocol.KeyDelay {
+		source.RefreshConfiguration(ctx) // The run reports an outage.
+	}
+	return source.GetRoster()
 }

@@ -47,6 +47,8 @@ func (g *generator) recordContents(ctx context.Context, number uint64) error {
 		header = round.Header
 		if err := UpdateConfiguration(ctx, reader, header); err != nil {
 			return err
+		} else if err := g.checkRosterSize(); err != nil {
+			return err
 		}
 		if inputs == nil {
 			inputs, err = g.downloadList(ctx, publishedList{fmt.Sprintf("/v1/rounds/%d/inputs", number),

@@ -112,7 +112,8 @@ func Run(ctx context.Context, config Config) (*History, error) {
 	defer g.httpClient.CloseIdleConnections()
 	g.history, g.clients = NewHistory(config.Network), []*client.Client{client.New(config.Network, client.Options{Transport: transport})}
 	g.roster = failover.NewRosters(netview.New(config.Network), g.httpClient,
-		failover.Options{HedgeDelay: client.DefaultHedgeDelay, RetryTimeout: client.DefaultRetryTimeout}).GetActive()
+		failover.Options{HedgeDelay: client.DefaultHedgeDelay, RetryTimeout: client.DefaultRetryTimeout}).
+		NewAnonymous(config.Network.OperatorCount(), config.Network.Quorum())
 	if config.History != nil {
 		g.output = bufio.NewWriterSize(config.History, 1<<18)
 	}
@@ -257,11 +258,14 @@ func (g *generator) sendRequest(ctx context.Context, record RequestRecord, prepa
 func (g *generator) submitToEntry(ctx context.Context, entry int, submissions []*protocol.Submission) []client.Result {
 	var responses []wire.SubmitResult
 	var err error
+	endpoint := g.clients[0].GetRoundOperator(submissions[0].Label(), entry)
 	switch sender, isBatch := g.clients[entry], g.Workload.BatchSize > 1; {
+	case endpoint == nil: // checkRosterSize ends the run.
+		err = protocol.ErrUnknownOperator
 	case g.Workload.IsSingleAttempt && isBatch:
-		responses, err = sender.GetOperator(entry).SubmitBatch(ctx, submissions)
+		responses, err = endpoint.SubmitBatch(ctx, submissions)
 	case g.Workload.IsSingleAttempt:
-		_, err = sender.GetOperator(entry).Submit(ctx, submissions[0])
+		_, err = endpoint.Submit(ctx, submissions[0])
 	case isBatch:
 		return sender.SubmitAll(ctx, submissions)
 	default:

@@ -20,7 +20,11 @@ const (
 // watchOperator records each round that operator serves, until ctx is done.
 func (g *generator) watchOperator(ctx context.Context, operator int) {
 	for number := g.FirstRound; ctx.Err() == nil; {
-		round, err := g.clients[0].GetOperator(operator).WaitForRound(ctx, number)
+		endpoint := g.clients[0].GetRoundOperator(number, operator)
+		if endpoint == nil { // checkRosterSize ends the run.
+			return
+		}
+		round, err := endpoint.WaitForRound(ctx, number)
 		if err != nil {
 			sleepFor(ctx, pollInterval)
 			continue
@@ -84,6 +88,17 @@ func (g *generator) collectResults(ctx context.Context, loads <-chan sentLoad, l
 func (g *generator) waitForOperators(ctx context.Context, round uint64, operatorCount int, deadline time.Time) {
 	for g.countPublications(round) < operatorCount && time.Now().Before(deadline) && sleepFor(ctx, pollInterval) {
 	}
+}
+
+// checkRosterSize refuses a change of the number of operators or of the threshold, on which the load and its
+// check depend. It does so from the change's adoption, before any request can have an index that no longer exists.
+func (g *generator) checkRosterSize() error {
+	roster := g.clients[0].Network().ForRound(protocol.MaxRound)
+	if roster.OperatorCount() == g.Network.OperatorCount() && roster.Quorum() == g.Network.Quorum() {
+		return nil
+	}
+	return fmt.Errorf("the roster of round %d has a threshold of %d of %d, expected %d of %d for the whole run",
+		roster.GetFirstLabel(), roster.Quorum(), roster.OperatorCount(), g.Network.Quorum(), g.Network.OperatorCount())
 }
 
 // UpdateConfiguration asks the operators until reader has the amendments that header covers.
