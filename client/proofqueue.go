@@ -13,7 +13,7 @@ const maxQueuedProofCount = 128
 
 // coresPerRunner limits the concurrent batches. With one at a time, a batch grows until it fills several cores,
 // and each call waits for two such batches.
-const coresPerRunner = 4
+const coresPerRunner = 2
 
 // proofQueue verifies the submissions of concurrent calls in one batch, which costs a fraction of single checks.
 // A call that is alone waits for nothing. The zero value is ready for one network.

@@ -29,7 +29,7 @@ const walletSchema = `CREATE TABLE balances (account TEXT PRIMARY KEY, coins INT
 	CREATE TABLE entries (account TEXT, coins INTEGER)`
 
 // maxIdleConnections exceeds the connections that the store uses at once, so that none is opened twice.
-const maxIdleConnections = 20
+const maxIdleConnections = 30
 
 var errInsufficientFunds = errors.New("insufficient funds")
 

@@ -14,6 +14,8 @@ import (
 
 const (
 	maxGroupSize = 1000
+	// requestsPerBeginning is the queue length that each beginning transaction covers before another one starts.
+	requestsPerBeginning = 32
 	// groupTimeout bounds the transaction of a group, which no single caller may cancel.
 	groupTimeout = 2 * time.Minute
 )
@@ -36,8 +38,8 @@ type Charger struct {
 	mutex       sync.Mutex
 	queue       []*chargeRequest
 	workerCount int
-	// isBeginning says that a worker is beginning its transaction, and will take the queue after that.
-	isBeginning bool
+	// beginningCount is the number of workers that are beginning their transaction, and will take the queue after that.
+	beginningCount int
 	// The accounts and submissions of the open groups. A second charge of one waits in the queue.
 	isAccountBusy    map[string]bool
 	isSubmissionBusy map[protocol.SubmissionID]bool
@@ -73,12 +75,12 @@ func (c *Charger) AddCharge(ctx context.Context, charge payout.Charge) error {
 	}
 }
 
-// startWorkerIfNeeded needs the mutex. Only one worker begins at a time,
-// or else the first calls of a burst would each occupy one, while the others wait.
+// startWorkerIfNeeded needs the mutex. With a worker for each call, the first calls of a burst would occupy them all.
+// With one beginning at a time, a group would collect the calls of two round trips, and take longer to write.
 func (c *Charger) startWorkerIfNeeded() {
-	if !c.isBeginning && c.workerCount < c.store.dialect.chargeConcurrency &&
+	if len(c.queue) > c.beginningCount*requestsPerBeginning && c.workerCount < c.store.dialect.chargeConcurrency &&
 		slices.ContainsFunc(c.queue, c.canJoinGroup) {
-		c.isBeginning = true
+		c.beginningCount++
 		c.workerCount++
 		go func() { c.releaseGroup(c.commitGroup(sync.OnceValue(c.takeGroup))) }()
 	}
@@ -103,7 +105,8 @@ func (c *Charger) takeGroup() (group []*chargeRequest) {
 			group = append(group, request)
 		}
 	}
-	c.queue, c.isBeginning = waiting, false
+	c.queue = waiting
+	c.beginningCount--
 	c.startWorkerIfNeeded()
 	return group
 }

@@ -93,7 +93,7 @@ var (
 	PostgreSQL = Dialect{
 		isolation:          sql.LevelReadCommitted, // A statement must see what was committed before a lock was granted.
 		concurrency:        4,
-		chargeConcurrency:  8,
+		chargeConcurrency:  16,
 		isListed:           "= ANY(ARRAY(SELECT json_array_elements_text($1::text::json)))",
 		listedRows:         "jsonb_array_elements($1::text::jsonb)",
 		decodeText:         `convert_from(decode(%s, 'hex'), 'UTF8') COLLATE "default"`, // Its own, "C", matches no index.
