@@ -43,6 +43,11 @@ func (b *bench) timeBackend(ctx context.Context, petrel *client.Client, database
 	if err := b.createDatabase(ctx, database, "template1"); err != nil {
 		return result, err
 	}
+	if *separateCoreCount > 0 {
+		if err := b.separateCores(*separateCoreCount); err != nil {
+			return result, err
+		}
+	}
 	db, err := openDatabase(b.formatDelayedURL(database))
 	if err != nil {
 		return result, err
@@ -50,6 +55,11 @@ func (b *bench) timeBackend(ctx context.Context, petrel *client.Client, database
 	defer db.Close()
 	if _, err := db.ExecContext(ctx, fmt.Sprintf(walletSchema, len(submissions))); err != nil {
 		return result, err
+	}
+	if *requestRate > 0 {
+		if err := b.preallocateWAL(ctx, len(submissions)); err != nil {
+			return result, err
+		}
 	}
 	if *backendName == typescriptName {
 		return b.timeTypeScriptBackend(ctx, database, submissions)

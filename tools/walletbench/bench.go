@@ -31,7 +31,7 @@ const (
 )
 
 // postgresSettings size the server for a wallet. fsync and synchronous_commit keep their default, which is on.
-var postgresSettings = []string{"shared_buffers=2GB", "max_wal_size=8GB"}
+var postgresSettings = []string{"shared_buffers=2GB", "min_wal_size=2GB", "max_wal_size=8GB"}
 
 // bench holds the servers of one benchmark.
 type bench struct {

@@ -49,6 +49,8 @@ var (
 		0,
 		"requests a second to the back end (default: each caller sends when it is answered)",
 	)
+	separateCoreCount = pflag.Int("separate-cores", 0, "give the back end and PostgreSQL `N` cores of their own each, "+
+		"from the charges on; needs all of a machine with 2N+5 cores")
 	operatorCount = pflag.Int("operators", 9, "the number of operators")
 	roundDuration = pflag.Duration(
 		"round-duration",

@@ -58,6 +58,9 @@ func (s *Server) FormatURL(database string) string {
 // GetSocketPath returns the path of the Unix socket.
 func (s *Server) GetSocketPath() string { return filepath.Join(s.directory, ".s.PGSQL.5432") }
 
+// GetPID returns the ID of the process that starts the server's others.
+func (s *Server) GetPID() int { return s.process.GetPID() }
+
 // Crash ends all of the server's processes without a checkpoint or a flush, and returns after the recovery.
 func (s *Server) Crash(ctx context.Context) error {
 	if err := s.Stop(); err != nil {
