@@ -17,7 +17,7 @@ groups:
           summary: The operator at {{ $labels.instance }} has restarted {{ $value }} times in an hour.
 
       - alert: PetrelOperatorHalted
-        expr: petrel_state{state="halted"} == 1 unless on (instance) petrel_unready{reason="no_key_share"}
+        expr: petrel_state{state="halted"} == 1 unless on (instance) petrel_unready{reason=~"no_key_share|retired"}
         for: 15s
         labels: {severity: critical}
         annotations:
@@ -45,6 +45,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: The last attempt to replace the encryption key has failed because of {{ $labels.blocker }}.
+
+      - alert: PetrelRosterChangeBlocked
+        expr: petrel_roster_change_failed == 1
+        labels: {severity: warning}
+        annotations:
+          summary: The proposed roster has failed to generate its key.
 
       - alert: PetrelKeyOverdue
         expr: petrel_key_age_seconds > 2 * petrel_key_epoch_seconds

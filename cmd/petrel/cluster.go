@@ -33,6 +33,7 @@ func addRosterFlags(command *cobra.Command, options *localcluster.Options) {
 }
 
 func openCluster(command *cobra.Command, options localcluster.Options) (*localcluster.Cluster, error) {
+	completeKeyEpochDuration(command, &options.Parameters)
 	if err := options.Validate(); err != nil {
 		return nil, markUsageError(err)
 	}

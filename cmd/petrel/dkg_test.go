@@ -30,11 +30,11 @@ type testCeremony struct {
 
 // prepareCeremony proposes a network. If predecessor is not nil, it is a successor
 // from round 50 in which operator 1 keeps its identity key.
-func prepareCeremony(t *testing.T, predecessor *testCeremony) *testCeremony {
+func prepareCeremony(t *testing.T, predecessor *testCeremony, proposeFlags ...string) *testCeremony {
 	basePort := clustertest.ReservePorts(t)
 	c := &testCeremony{T: t, root: t.TempDir(), basePort: basePort}
 	c.issuer, _ = runProcess(t, 0, "issuer", "keygen", "--out", filepath.Join(c.root, "issuer.key"))
-	propose := []string{"network", "propose", "--issuer", c.issuer}
+	propose := append([]string{"network", "propose", "--issuer", c.issuer}, proposeFlags...)
 	for operator := 1; operator <= 3; operator++ {
 		arguments := []string{"operator", "init", "--dir", c.getPath(operator, ""), "--name", fmt.Sprint("mix", operator),
 			"--api-url", fmt.Sprint("http://localhost:", basePort+10+operator), "--peer-address", fmt.Sprint("localhost:", basePort+operator)}

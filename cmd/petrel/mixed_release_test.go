@@ -21,7 +21,7 @@ func startPreviousRelease(t *testing.T, arguments ...string) *clustertest.Proces
 
 func TestKeyGenerationNamesAnOutdatedRelease(t *testing.T) {
 	t.Parallel()
-	c := prepareCeremony(t, nil)
+	c := prepareCeremony(t, nil, "--key-epoch-duration", "0") // The previous release can read only such a proposal.
 	// The previous release would refuse any later key of config.toml.
 	config := fmt.Sprintf("version = 1\napi_listen = 'localhost:%d'\npeer_listen = 'localhost:%d'\nadmin_listen = 'localhost:%d'\n", c.basePort+13, c.basePort+3, c.basePort+23)
 	if err := os.WriteFile(c.getPath(3, "config.toml"), []byte(config), 0o644); err != nil {

@@ -15,7 +15,9 @@ import (
 
 // inheritParameters gives each of parameters that has no flag its current value in predecessor.
 // It never takes the issuers from the network file alone, which may list a revoked key.
-func inheritParameters(command *cobra.Command, parameters *protocol.Parameters, predecessor *protocol.Network, amendmentsPath string) error {
+func inheritParameters(
+	command *cobra.Command, parameters *protocol.Parameters, predecessor *protocol.Network, operatorCount int, amendmentsPath string,
+) error {
 	source, err := newAmendedClient(predecessor, amendmentsPath)
 	if err != nil {
 		return err
@@ -44,11 +46,13 @@ func inheritParameters(command *cobra.Command, parameters *protocol.Parameters, 
 	if !hasFlag("key-epoch-duration") {
 		parameters.KeyEpochDuration = 0 // The predecessor's wallets may be unable to follow a rotation.
 		if settings.HasKeyEpochs {
-			inherited := cmp.Or(predecessor.KeyEpochDuration, protocol.DefaultKeyEpochDuration)
-			parameters.KeyEpochDuration = max(inherited, protocol.MinEpochRoundCount*parameters.RoundDuration)
+			parameters.KeyEpochDuration = cmp.Or(predecessor.KeyEpochDuration, protocol.DefaultKeyEpochDuration)
 		}
 	}
-	return nil
+	if completeKeyEpochDuration(command, parameters); hasFlag("threshold") {
+		return nil
+	}
+	return inheritThreshold(parameters, source.Network().ForRound(protocol.MaxRound), operatorCount)
 }
 
 // checkAmendmentsAreCurrent fails if source may lack an amendment that is in force. Without

@@ -67,18 +67,14 @@ func buildProposal(command *cobra.Command, parameters *protocol.Parameters, oper
 	if predecessorPath == "" && amendmentsPath != "" {
 		return nil, errors.New("--amendments requires --predecessor")
 	} else if predecessorPath == "" {
+		completeKeyEpochDuration(command, parameters)
 		return ceremony.NewProposal(*parameters, operators)
 	}
 	predecessor, err := protocol.LoadNetwork(predecessorPath)
 	if err != nil {
 		return nil, err
 	}
-	if !command.Flags().Changed("threshold") {
-		if err := inheritThreshold(parameters, predecessor, len(operators)); err != nil {
-			return nil, err
-		}
-	}
-	if err := inheritParameters(command, parameters, predecessor, amendmentsPath); err != nil {
+	if err := inheritParameters(command, parameters, predecessor, len(operators), amendmentsPath); err != nil {
 		return nil, err
 	}
 	return ceremony.NewSuccessorProposal(*parameters, operators, predecessor, finalRound, time.Now())

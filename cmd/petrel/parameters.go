@@ -20,10 +20,17 @@ func addParameterFlags(command *cobra.Command, parameters *protocol.Parameters) 
 	flags.IntVar(&parameters.MaxRoundSize, "max-round-size", parameters.MaxRoundSize, "number of submissions with one label after which more are refused")
 	flags.DurationVar(&parameters.MaxMessageDelay, "max-message-delay", parameters.MaxMessageDelay, "assumed bound on the delay of a control message between honest operators")
 	flags.DurationVar(&parameters.ReleaseDelay, "release-delay", parameters.ReleaseDelay, "half the wait before decrypting a round that too few operators have confirmed (under seven of nine)")
-	flags.DurationVar(&parameters.KeyEpochDuration, "key-epoch-duration", parameters.KeyEpochDuration,
-		"time after which the operators replace the encryption key, such as 168h; at least 20 rounds, or 0 for never")
+	flags.DurationVar(&parameters.KeyEpochDuration, "key-epoch-duration", protocol.DefaultKeyEpochDuration,
+		"time after which the operators replace the encryption key, at least 20 rounds; 0 is never, which wallets of 0.4.0 need")
 	flags.BoolVar(&parameters.OpenAdmission, "open-admission", false, "admit submissions without an issuer signature, which lets anyone flood a round")
 	flags.Var((*publicKeyList)(&parameters.Issuers), "issuer", "public key of an issuer (repeatable)")
+}
+
+// completeKeyEpochDuration raises the default of --key-epoch-duration to the least that the round duration allows.
+func completeKeyEpochDuration(command *cobra.Command, parameters *protocol.Parameters) {
+	if parameters.KeyEpochDuration != 0 && !command.Flags().Changed("key-epoch-duration") {
+		parameters.KeyEpochDuration = max(parameters.KeyEpochDuration, protocol.MinEpochRoundCount*parameters.RoundDuration)
+	}
 }
 
 func addThresholdFlag(command *cobra.Command, threshold *int) {

@@ -94,14 +94,18 @@ type receipt struct {
 }
 
 type header struct {
-	Round         int
-	Previous      hash `json:"previous_header_hash"`
-	Configuration hash `json:"configuration_hash"`
-	InputCount    int  `json:"input_count"`
-	InputRoot     hash `json:"input_root"`
-	OutputRoot    hash `json:"output_root"`
-	Hash          hash `json:"header_hash"`
-	Signatures    []signature
+	Round             int
+	Previous          hash `json:"previous_header_hash"`
+	Configuration     hash `json:"configuration_hash"`
+	InputCount        int  `json:"input_count"`
+	InputRoot         hash `json:"input_root"`
+	OutputRoot        hash `json:"output_root"`
+	KeyID             hash `json:"key_id"`
+	KeyFirstLabel     int  `json:"key_first_label"`
+	NextKeyID         hash `json:"next_key_id"`
+	NextKeyFirstLabel int  `json:"next_key_first_label"`
+	Hash              hash `json:"header_hash"`
+	Signatures        []signature
 }
 
 type lookupResponse struct {
@@ -284,7 +288,11 @@ func (n *network) verifyReceipt(r receipt, id submissionID) error {
 }
 
 func (n *network) hashHeader(h header) hash {
-	return hashMessage("header", 1, n.ID, h.Round, h.Previous, h.Configuration, h.InputCount, h.InputRoot, h.OutputRoot)
+	fields := []any{1, n.ID, h.Round, h.Previous, h.Configuration, h.InputCount, h.InputRoot, h.OutputRoot}
+	if h.KeyFirstLabel != 0 { // The last field is key_lost, which no promise allows.
+		fields = append(fields, h.KeyID, h.KeyFirstLabel, h.NextKeyID, h.NextKeyFirstLabel, 0)
+	}
+	return hashMessage("header", fields...)
 }
 
 func (n *network) verifyHeader(h header) error {

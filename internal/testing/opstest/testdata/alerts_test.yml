@@ -134,6 +134,9 @@ tests:
     input_series:
       - {series: 'petrel_state{instance="replaced", state="halted"}', values: 1x10}
       - {series: 'petrel_unready{instance="replaced", reason="no_key_share"}', values: 1x10}
+      - {series: 'petrel_state{instance="retired", state="halted"}', values: 1x10}
+      - {series: 'petrel_unready{instance="retired", reason="retired"}', values: 1x10}
+      - {series: 'petrel_roster_change_failed{instance="replaced"}', values: 1x10}
       - {series: 'petrel_key_share_missing{instance="replaced"}', values: 1x10}
       - {series: 'petrel_key_share_files_failed{instance="replaced"}', values: 1x10}
       - {series: 'petrel_key_rotation_blocked{instance="replaced", blocker="a"}', values: 1x10}
@@ -142,6 +145,11 @@ tests:
       - {series: 'petrel_key_age_seconds{instance="replaced"}', values: 6660+60x10}
     alert_rule_test:
       - {alertname: PetrelOperatorHalted, eval_time: 10m, exp_alerts: []}
+      - alertname: PetrelRosterChangeBlocked
+        eval_time: 1m
+        exp_alerts:
+          - exp_labels: {instance: replaced, severity: warning}
+            exp_annotations: {summary: The proposed roster has failed to generate its key.}
       - {alertname: PetrelKeyOverdue, eval_time: 9m, exp_alerts: []}
       - alertname: PetrelKeyOverdue
         eval_time: 10m
