@@ -1,0 +1,12 @@
+# Failures at the peak, on separate machines
+
+## The question
+
+The simulator predicts what a failure costs in a round of 6,000,000 rows, but only one such failure has run on real machines, at half that size and not at its worst moment.
+What do these take on R4: a region that is lost in the burst with a fourth operator frozen, four operators that fail in turn, and a lost or slow worker? What do receipts and lookups take meanwhile?
+One machine cannot hold nine pools of that size, so this needs R4: 36 machines with 8 cores, and eight for the load. The cases for R1 run as four networks side by side on the same machines.
+
+## Method
+
+The worst moment is the end of the first shuffler's proof, because all shuffles and proofs are then repeated. No log line comes early enough, so the measured build has one added call
+before a range writes its proof, which runs a command such as `pkill -STOP`. That patch is not committed. Each run is round 1 of a fresh network.
