@@ -11,6 +11,7 @@ import (
 	"sync"
 	"time"
 
+	"petrel.example/petrel/internal/crypto/partition"
 	"petrel.example/petrel/internal/download"
 	"petrel.example/petrel/internal/platform/extent"
 	"petrel.example/petrel/internal/platform/textfile"
@@ -165,15 +166,15 @@ func (e *export) saveWithWorkers(
 	if len(workers) == 0 {
 		return errors.New("no worker is reachable")
 	}
-	var layout pool.Announcement
+	var weights []int
 	for _, w := range workers {
-		layout.Endpoints = append(layout.Endpoints, pool.Endpoint{Weight: w.weight})
+		weights = append(weights, w.weight)
 	}
 	request := rangeRequest{Network: f.view.Network().Encode(), Manifest: manifest.Encode(), Origin: method.origin,
 		Timeout: method.timeout, HedgeDelay: f.rosters.HedgeDelay, RetryTimeout: f.rosters.RetryTimeout}
 	method.verifyTranscript = func(ctx context.Context, files fs.FS) (*verify.Report, error) {
 		return verify.TranscriptWithWorkers(ctx, f.view.Network(), files,
-			func(rowCount int) []int { return layout.GetPartition(rowCount).Bounds },
+			func(rowCount int) []int { return partition.New(rowCount, weights).Bounds },
 			func(ctx context.Context, jobs []verify.RangeJob) ([]verify.PayloadSum, error) {
 				return runRanges(ctx, workers, request, jobs)
 			})
@@ -196,7 +197,7 @@ func runRanges(
 ) ([]verify.PayloadSum, error) {
 	_, layouts := pool.NewLocalLayouts(ctx, slices.Repeat([]pool.Endpoint{{Weight: 1}}, len(jobs))...)
 	for index, layout := range layouts {
-		exchanger := pool.NewMailbox(layout).NewPart(0, jobs[index].RowCount).Exchanger
+		exchanger := pool.NewMailbox(layout).NewPart(0, partition.Partition{}).Exchanger
 		exchangeMethod.Handle(workers[index].mux, func(ctx context.Context, r exchangeRequest) ([][]byte, error) {
 			return exchanger.Exchange(ctx, r.Step, r.Messages)
 		})

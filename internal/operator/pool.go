@@ -71,7 +71,7 @@ func (n *node) attachCoordinator(layout *pool.Layout) (detach func(), err error)
 	n.replication.SetLayout(layout)
 	parts.Catalog{Archive: n.archive, GetTranscriptArchive: n.getTranscriptArchive, IsMixing: n.isMixing}.Register(layout)
 	api.ServeWorkerLookups(layout, n.operator.apiServer.Load)
-	n.fileServer.SetAnnouncement(layout.Announcement)
+	n.fileServer.AnnounceLayout(layout)
 	n.reporter.workers.setLayout(layout)
 	n.layouts.isAttached.Store(true)
 	return func() {

@@ -47,9 +47,9 @@ func NewMailbox(layout *Layout) *Mailbox {
 	return m
 }
 
-// NewPart returns this worker's range of job, in a round of rowCount rows. It serves one job.
-func (m *Mailbox) NewPart(job JobID, rowCount int) partition.Part {
-	return partition.Part{Partition: m.layout.GetPartition(rowCount), Index: m.layout.Index, Exchanger: &exchanger{mailbox: m, job: job}}
+// NewPart returns this worker's part of ranges. It serves one job.
+func (m *Mailbox) NewPart(job JobID, ranges partition.Partition) partition.Part {
+	return partition.Part{Partition: ranges, Index: m.layout.Index, Exchanger: &exchanger{mailbox: m, job: job}}
 }
 
 func (m *Mailbox) openChannel(key messageKey) (messages chan []byte, release func()) {

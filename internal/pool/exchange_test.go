@@ -26,7 +26,7 @@ type gathering struct {
 func startGather(ctx context.Context, mailbox *Mailbox, job JobID, step, text string) <-chan gathering {
 	result := make(chan gathering, 1)
 	go func() {
-		messages, err := mailbox.NewPart(job, 2*partition.MinRangeRowCount).Gather(ctx, step, []byte(text))
+		messages, err := mailbox.NewPart(job, partition.New(2*partition.MinRangeRowCount, []int{1, 1})).Gather(ctx, step, []byte(text))
 		result <- gathering{messages, err}
 	}()
 	return result
@@ -65,7 +65,7 @@ func TestMessageOfAnotherJobStepOrLayoutIsNotTaken(t *testing.T) {
 func TestRangeCannotRepeatAStep(t *testing.T) {
 	mailboxes := startMailboxes(t.Context())
 	startGather(t.Context(), mailboxes[1], 1, "sum", "")
-	part := mailboxes[0].NewPart(1, 2*partition.MinRangeRowCount)
+	part := mailboxes[0].NewPart(1, partition.New(2*partition.MinRangeRowCount, []int{1, 1}))
 	_, firstErr := part.Gather(t.Context(), "sum", nil)
 	if _, err := part.Gather(t.Context(), "sum", nil); firstErr != nil || err == nil {
 		t.Errorf("errors %v and %v, expected only the second", firstErr, err)

@@ -7,8 +7,6 @@ import (
 	"errors"
 
 	"golang.org/x/sync/errgroup"
-
-	"petrel.example/petrel/internal/crypto/partition"
 )
 
 // MaxWorkerCount limits the workers of a pool, and so the endpoints that a peer dials.
@@ -37,7 +35,7 @@ type WorkerID [32]byte
 type Endpoint struct {
 	// Address is HOST:PORT. It is empty for the coordinator's own process, which serves at its peer address.
 	Address string
-	// Weight is the worker's share of the rows, from 1 to partition.MaxWeight.
+	// Weight is the worker's share of the rows while all workers have their full speed, from 1 to partition.MaxWeight.
 	Weight int
 }
 
@@ -45,20 +43,14 @@ type Endpoint struct {
 type Announcement struct {
 	ID        LayoutID
 	Endpoints []Endpoint // In the order of their ranges.
+	// Only Layout.Announce sets these. Workers at less than their full speed have smaller ranges.
+	NextWeights  Weights            `cbor:",omitempty"`
+	RoundWeights map[uint64]Weights `cbor:",omitempty"`
 }
 
 // IsSingleProcess reports whether the coordinator's own process is the only worker.
 func (a Announcement) IsSingleProcess() bool {
 	return len(a.Endpoints) == 1 && a.Endpoints[0].Address == ""
-}
-
-// GetPartition returns the ranges of a round of rowCount rows. A small round leaves the last workers without one.
-func (a Announcement) GetPartition(rowCount int) partition.Partition {
-	weights := make([]int, len(a.Endpoints))
-	for index, endpoint := range a.Endpoints {
-		weights[index] = endpoint.Weight
-	}
-	return partition.New(rowCount, weights)
 }
 
 // Layout is an ordered list of at least one worker, as one member sees it. Any change of the workers,
@@ -74,20 +66,25 @@ type Layout struct {
 	WorkerIDs   []WorkerID // Parallel to Endpoints.
 	// Index is this worker's position in Workers. The coordinator does not use it.
 	Index int
+
+	balancer balancer
 }
 
 // NewLocalLayouts returns the views of a coordinator and its workers that all run in this process.
 // The layout ends with ctx.
 func NewLocalLayouts(ctx context.Context, endpoints ...Endpoint) (coordinator *Layout, workers []*Layout) {
-	coordinator = &Layout{Announcement: Announcement{NewLayoutID(), endpoints}, Context: ctx, Mux: NewMux(ctx), Workers: make([]Member, len(endpoints))}
-	coordinator.Coordinator, coordinator.WorkerIDs = coordinator.Mux, make([]WorkerID, len(endpoints))
-	for index := range endpoints {
-		coordinator.WorkerIDs[index][0] = byte(index)
-		worker := *coordinator
-		worker.Mux, worker.Index = NewMux(ctx), index
-		coordinator.Workers[index], workers = worker.Mux, append(workers, &worker)
+	announcement := Announcement{ID: NewLayoutID(), Endpoints: endpoints}
+	coordinatorMux, members, ids := NewMux(ctx), make([]Member, len(endpoints)), make([]WorkerID, len(endpoints))
+	newView := func(mux *Mux, index int) *Layout {
+		return &Layout{
+			Announcement: announcement, Context: ctx, Mux: mux, Coordinator: coordinatorMux, Workers: members, WorkerIDs: ids, Index: index,
+		}
 	}
-	return coordinator, workers
+	for index := range endpoints {
+		workers = append(workers, newView(NewMux(ctx), index))
+		members[index], ids[index][0] = workers[index].Mux, byte(index)
+	}
+	return newView(coordinatorMux, 0), workers
 }
 
 // RunTasks calls run concurrently for each index below count, and returns exactly one result for each.

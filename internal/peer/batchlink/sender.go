@@ -5,11 +5,13 @@ package batchlink
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"io"
 	"math/rand/v2"
 	"net/http"
+	"slices"
 	"sync"
 	"time"
 
@@ -58,9 +60,18 @@ type route struct {
 	mutex sync.Mutex
 	// layout has no endpoints unless all of them have accepted a request, and none has failed since.
 	layout       pool.Announcement
-	nextIndex    int
+	endpoints    []*endpointLoad // Parallel to layout.Endpoints.
 	refreshTime  time.Time
 	isRefreshing bool
+}
+
+// endpointLoad is what a sender has given to one worker. route.mutex guards it.
+type endpointLoad struct {
+	address string
+	share   float64
+	// virtualTime grows with each frame. The worker with the least gets the next one.
+	virtualTime   float64
+	inFlightCount int
 }
 
 // NewSender returns a sender to the peers of client.
@@ -68,7 +79,7 @@ func NewSender(client bulk.EndpointClient, scheduler *link.Scheduler, sendOnStre
 	s := &Sender{client: client, scheduler: scheduler, sendOnStream: sendOnStream, routes: map[int]*route{}}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	for _, peer := range client.ListPeers() {
-		s.routes[peer] = &route{inFlight: semaphore.NewWeighted(maxInFlightSize), nextIndex: rand.N(pool.MaxWorkerCount)}
+		s.routes[peer] = &route{inFlight: semaphore.NewWeighted(maxInFlightSize)}
 	}
 	return s
 }
@@ -107,16 +118,18 @@ func (s *Sender) Send(peer int, frame []byte) {
 	if r == nil {
 		return
 	}
-	address := s.chooseAddress(peer, r)
+	address, release := s.chooseAddress(peer, r)
 	if address == "" && s.sendOnStream != nil {
 		s.sendOnStream(peer, frame)
 		return
 	}
 	weight := int64(max(len(frame), minFrameWeight))
 	if !r.inFlight.TryAcquire(weight) {
+		release()
 		return
 	}
 	go func() {
+		defer release()
 		defer r.inFlight.Release(weight)
 		s.deliverFrame(s.ctx, peer, address, frame)
 	}()
@@ -124,7 +137,9 @@ func (s *Sender) Send(peer int, frame []byte) {
 
 // SendReply is Send for a worker, and a frame that peer has asked for. It returns when the frame has arrived or failed.
 func (s *Sender) SendReply(ctx context.Context, peer int, frame []byte) {
-	s.deliverFrame(ctx, peer, s.chooseAddress(peer, s.routes[peer]), frame)
+	address, release := s.chooseAddress(peer, s.routes[peer])
+	defer release()
+	s.deliverFrame(ctx, peer, address, frame)
 }
 
 // deliverFrame repeats frame to the coordinator of peer if the worker at address does not take it.
@@ -140,24 +155,46 @@ func (s *Sender) deliverFrame(ctx context.Context, peer int, address string, fra
 	}
 }
 
-// chooseAddress returns "" for the coordinator.
-func (s *Sender) chooseAddress(peer int, r *route) string {
+// chooseAddress returns "" for the coordinator. Each worker gets its share of the frames, divided by
+// those that it has not yet taken, so that a slow one builds up no backlog. The caller calls release once it has.
+func (s *Sender) chooseAddress(peer int, r *route) (address string, release func()) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if age := time.Since(r.refreshTime); age >= refreshInterval || age >= repairInterval && len(r.layout.Endpoints) == 0 {
 		s.startRefresh(peer, r)
 	}
 	if len(r.layout.Endpoints) == 0 || time.Since(r.refreshTime) > maxRouteAge {
-		return ""
+		return "", func() {}
 	}
-	r.nextIndex++
-	return r.layout.Endpoints[r.nextIndex%len(r.layout.Endpoints)].Address
+	chosen := slices.MinFunc(r.endpoints, func(a, b *endpointLoad) int { return cmp.Compare(a.virtualTime, b.virtualTime) })
+	chosen.inFlightCount++
+	chosen.virtualTime += float64(chosen.inFlightCount) / chosen.share
+	return chosen.address, func() {
+		r.mutex.Lock()
+		defer r.mutex.Unlock()
+		chosen.inFlightCount--
+	}
 }
 
 func (r *route) setLayout(layout pool.Announcement) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.layout = layout
+	r.layout, r.endpoints = layout, nil
+	for index, share := range layout.GetNextWeights().ListShares() {
+		// The random start keeps senders from choosing the same worker together.
+		r.endpoints = append(r.endpoints, &endpointLoad{address: layout.Endpoints[index].Address, share: share, virtualTime: rand.Float64()})
+	}
+}
+
+// setWeights has no effect if the route has lost its layout meanwhile.
+func (r *route) setWeights(weights pool.Weights) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if shares := weights.ListShares(); len(shares) == len(r.endpoints) {
+		for index, share := range shares {
+			r.endpoints[index].share = share
+		}
+	}
 }
 
 // startRefresh needs r.mutex.
@@ -176,7 +213,9 @@ func (s *Sender) refreshRoute(peer int, r *route, previous pool.Announcement) {
 	if err != nil || layout.ID != previous.ID {
 		r.setLayout(pool.Announcement{})
 	}
-	if err == nil && layout.ID != previous.ID {
+	if err == nil && layout.ID == previous.ID {
+		r.setWeights(layout.GetNextWeights())
+	} else if err == nil {
 		_, err = pool.RunTasks(ctx, len(layout.Endpoints), func(_ context.Context, index int) (pool.Empty, error) {
 			return pool.Empty{}, s.postFrame(s.ctx, peer, layout.Endpoints[index].Address, nil)
 		})

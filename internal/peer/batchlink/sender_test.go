@@ -23,12 +23,16 @@ type testPeer struct {
 	mutex       sync.Mutex
 	frameCounts map[string]int // By address.
 	isRefusing  map[string]bool
+	slowAddress string
 }
 
 func (p *testPeer) ListPeers() []int            { return []int{2} }
 func (p *testPeer) SetMainEndpoint(int, string) {}
 
 func (p *testPeer) takeFrame(address string, frame []byte) bool {
+	if address != "" && address == p.slowAddress {
+		time.Sleep(time.Second / 2)
+	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if !p.isRefusing[address] && len(frame) > 0 {
@@ -45,12 +49,14 @@ func (p *testPeer) SendToEndpoint(_ context.Context, method string, _ int, addre
 	return response.Result(), nil
 }
 
-func (p *testPeer) announce(addresses ...string) {
+func (p *testPeer) announce(addresses ...string) *pool.Layout {
 	announcement := pool.Announcement{ID: pool.NewLayoutID()}
 	for _, address := range addresses {
 		announcement.Endpoints = append(announcement.Endpoints, pool.Endpoint{Address: address, Weight: 1})
 	}
-	p.server.SetAnnouncement(announcement)
+	layout := &pool.Layout{Announcement: announcement}
+	p.server.AnnounceLayout(layout)
+	return layout
 }
 
 // Every frame arrives once, whichever endpoints the peer has and whichever of them work.
@@ -92,6 +98,35 @@ func TestFramesFollowThePeersLayout(t *testing.T) {
 			check(map[string]int{coordinator: 1, "c:1": 8})
 		})
 	}
+}
+
+func TestFramesFollowTheWeightsAndAvoidABacklog(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		p := &testPeer{frameCounts: map[string]int{}}
+		layout := p.announce("a:1", "b:1")
+		sender := NewSender(p, nil, nil)
+		defer sender.Close()
+		go sender.MaintainRoutes()
+		countFrames := func() int {
+			time.Sleep(maxRouteAge)
+			clear(p.frameCounts)
+			for range 100 {
+				sender.Broadcast([]byte{1})
+				synctest.Wait()
+			}
+			time.Sleep(time.Second)
+			return p.frameCounts["a:1"]
+		}
+		layout.SetBalance(pool.Balance{Weights: pool.NewWeights([]int{1, 4})})
+		if count := countFrames(); count < 19 || count > 21 {
+			t.Errorf("the worker with a fifth of the weight got %d of 100 frames", count)
+		}
+		layout.SetBalance(pool.Balance{})
+		p.slowAddress = "a:1"
+		if count := countFrames(); count > 15 {
+			t.Errorf("the worker that took no frame was sent %d of 100, expected at most 15", count)
+		}
+	})
 }
 
 func TestMaintainedRoutesCarryTheFirstFrames(t *testing.T) {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"maps"
 	"net"
 	"slices"
 
@@ -25,7 +26,9 @@ var announcementName = Name{Key: "announcement"}
 // singleProcess is what a peer is assumed to announce until it has refused a request, or has been asked.
 var singleProcess = pool.Announcement{Endpoints: []pool.Endpoint{{Weight: 1}}}
 
-func isSameAnnouncement(a, b pool.Announcement) bool {
+func isInvalidWeight(weight int) bool { return weight < 1 || weight > partition.MaxWeight }
+
+func isSameLayout(a, b pool.Announcement) bool {
 	return a.ID == b.ID && slices.Equal(a.Endpoints, b.Endpoints)
 }
 
@@ -37,12 +40,17 @@ func decodeAnnouncement(reader io.Reader) (announcement pool.Announcement, err e
 		return announcement, fmt.Errorf("%d endpoints, expected 1 to %d", count, pool.MaxWorkerCount)
 	}
 	for _, endpoint := range announcement.Endpoints {
-		if endpoint.Weight < 1 || endpoint.Weight > partition.MaxWeight {
+		if isInvalidWeight(endpoint.Weight) {
 			return announcement, fmt.Errorf("weight %d, expected 1 to %d", endpoint.Weight, partition.MaxWeight)
 		}
 		_, _, err := net.SplitHostPort(endpoint.Address)
 		if endpoint.Address != "" && err != nil || len(endpoint.Address) > maxAddressSize {
 			return announcement, fmt.Errorf("address %.80q, expected HOST:PORT", endpoint.Address)
+		}
+	}
+	for _, weights := range append(slices.Collect(maps.Values(announcement.RoundWeights)), announcement.GetNextWeights()) {
+		if values := weights.List(); len(values) != len(announcement.Endpoints) || slices.ContainsFunc(values, isInvalidWeight) {
+			return announcement, fmt.Errorf("weights %.80q, expected one from 1 to %d for each endpoint", weights, partition.MaxWeight)
 		}
 	}
 	if announcement.IsSingleProcess() {

@@ -17,7 +17,7 @@ import (
 )
 
 const (
-	// maxLayoutChanges limits how often a download follows its source to another layout.
+	// maxLayoutChanges limits how often a download follows its source to another layout, or to other weights.
 	maxLayoutChanges = 3
 	// layoutCheckInterval is how long a download from a pool may get no byte before it asks for the announcement.
 	layoutCheckInterval = time.Second
@@ -72,6 +72,7 @@ type Request struct {
 // Download completes the extents of file from all the peer's endpoints that own some of them, concurrently.
 // It fails with ErrSourceFailed if any of those does, unless the peer announces another layout before any byte
 // has arrived. That layout computes the file again, so only the caller can decide to keep the earlier bytes.
+// It also resumes if the same layout has given the round other weights than it had announced.
 func (d *Downloader) Download(ctx context.Context, file *File, request Request) error {
 	announcement, heldSize := d.GetAnnouncement(request.Peer), file.GetHeldSize()
 	for changeCount := 0; ; changeCount++ {
@@ -82,7 +83,11 @@ func (d *Downloader) Download(ctx context.Context, file *File, request Request) 
 			return err
 		}
 		current, fetchErr := d.FetchAnnouncement(ctx, request.Peer)
-		if fetchErr != nil || isSameAnnouncement(current, announcement) || file.GetHeldSize() > heldSize {
+		canResume := file.GetHeldSize() == heldSize
+		if round := request.Name.Round; fetchErr == nil && isSameLayout(current, announcement) {
+			canResume = current.GetWeights(round) != announcement.GetWeights(round)
+		}
+		if fetchErr != nil || !canResume {
 			return errors.Join(err, fetchErr)
 		}
 		announcement = current
@@ -133,7 +138,7 @@ func (d *Downloader) waitForOtherLayout(ctx context.Context, file *File, peer in
 		if file.GetHeldSize() > heldSize {
 			continue
 		}
-		if current, err := FetchAnnouncement(ctx, d.client, peer); err == nil && !isSameAnnouncement(current, layout) {
+		if current, err := FetchAnnouncement(ctx, d.client, peer); err == nil && !isSameLayout(current, layout) {
 			return errStaleLayout
 		}
 	}

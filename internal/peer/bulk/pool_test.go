@@ -30,7 +30,7 @@ const (
 )
 
 func locateList(announcement pool.Announcement) (ranges []extent.Set) {
-	rows := announcement.GetPartition(listRowCount)
+	rows := announcement.GetWeights(testName.Round).GetPartition(listRowCount)
 	for index := range rows.CountRanges() {
 		ranges = append(ranges, rows.LocateColumns(index, listColumnCount, 32))
 	}
@@ -130,7 +130,7 @@ func (o *testOperator) serveLayout(processes []*process, endpoints []pool.Endpoi
 		p.server.ServeLayout(layouts[index], w.store)
 		o.workers = append(o.workers, w)
 	}
-	o.coordinator.server.SetAnnouncement(coordinator.Announcement)
+	o.coordinator.server.AnnounceLayout(coordinator)
 }
 
 // writeList stores the bytes of data from offset start up to end.
@@ -199,6 +199,37 @@ func TestDownloadResumesFromASourceWithAnotherLayout(t *testing.T) {
 	}
 }
 
+// The downloaders have the announcement from before the round, and one endpoint has already sent bytes.
+func TestDownloadFollowsTheWeightsOfItsRound(t *testing.T) {
+	operators, data := startOperators(t, []int{1, 1, 1}, []int{1, 1}), drawBytes(listSize)
+	source, layout := operators[0], operators[0].coordinator.server.announced.Load()
+	source.writeList(data, 0, listColumnSize)
+	if err := operators[1].downloadList(1, listColumnSize); err != nil {
+		t.Fatal(err)
+	}
+	layout.SetBalance(pool.Balance{Weights: pool.NewWeights([]int{255, 60, 200}), MaxRowCount: listRowCount})
+	layout.FixWeights(testName.Round, listRowCount)
+	layout.SetBalance(pool.Balance{})
+	for index, extents := range locateList(layout.Announce()) {
+		source.workers[index].store.Detach(testName)
+		source.workers[index].list = source.workers[index].store.Open(testName, listSize, extents)
+	}
+	source.writeList(data, 0, listSize)
+	operators[1].expectList(data, operators[1].downloadList(1, 0))
+}
+
+func TestAnnouncementNeedsAValidWeightForEachEndpoint(t *testing.T) {
+	for _, weights := range []pool.Weights{"\x01", "\x01\x00", "\x01\u0100", "\x01\x01\x01"} {
+		for _, announcement := range []pool.Announcement{{NextWeights: weights}, {RoundWeights: map[uint64]pool.Weights{7: weights}}} {
+			announcement.Endpoints = []pool.Endpoint{{Address: "a:1", Weight: 1}, {Address: "b:1", Weight: 1}}
+			_, err := decodeAnnouncement(bytes.NewReader(cryptotest.Must(cbor.Marshal(announcement))))
+			if !strings.Contains(fmt.Sprint(err), "for each endpoint") {
+				t.Errorf("%+v gave the error %v, expected a refusal of its weights", announcement, err)
+			}
+		}
+	}
+}
+
 func TestOnlyAnUnknownPoolCostsAnAnnouncement(t *testing.T) {
 	for _, test := range []struct {
 		weights       []int
@@ -261,7 +292,7 @@ func TestDownloadFollowsItsSourceToANewLayout(t *testing.T) {
 			o.formLayout(1)
 		},
 		"the workers have exchanged ranges": func(o *testOperator) {
-			endpoints := slices.Clone(o.coordinator.server.announcement.Load().Endpoints)
+			endpoints := slices.Clone(o.coordinator.server.announced.Load().Endpoints)
 			slices.Reverse(endpoints)
 			o.serveLayout([]*process{o.workers[1].process, o.workers[0].process}, endpoints)
 		},
@@ -324,7 +355,7 @@ func TestWaitingRequestsEndWithTheLayout(t *testing.T) {
 func TestLiarsAnnouncementOnlyFailsItsSource(t *testing.T) {
 	operators := startOperators(t, []int{1, 1}, []int{1, 1}, []int{1})
 	operators[1].writeList(drawBytes(listSize), 0, listSize)
-	own, other := operators[0].coordinator.server.announcement.Load(), operators[1].coordinator.server.announcement.Load()
+	own, other := operators[0].coordinator.server.announced.Load(), operators[1].coordinator.server.announced.Load()
 	announce := func(endpoints ...pool.Endpoint) func() any {
 		return func() any { return pool.Announcement{ID: own.ID, Endpoints: endpoints} }
 	}

@@ -46,8 +46,8 @@ func formatLayoutID(announcement pool.Announcement) string {
 // Server answers peers' requests for files, padding and announcements. A process has one, which
 // outlives its layouts. The zero value refuses every request for a file.
 type Server struct {
-	announcement atomic.Pointer[pool.Announcement]
-	served       atomic.Pointer[servedLayout]
+	announced atomic.Pointer[pool.Layout]
+	served    atomic.Pointer[servedLayout]
 }
 
 type servedLayout struct {
@@ -55,8 +55,8 @@ type servedLayout struct {
 	files http.Handler
 }
 
-// SetAnnouncement makes a coordinator direct peers to the endpoints of announcement, which must be serving.
-func (s *Server) SetAnnouncement(announcement pool.Announcement) { s.announcement.Store(&announcement) }
+// AnnounceLayout makes a coordinator direct peers to the endpoints of layout, which must be serving.
+func (s *Server) AnnounceLayout(layout *pool.Layout) { s.announced.Store(layout) }
 
 // ServeLayout passes the requests for the files of layout to files, which is the worker's Store
 // for that layout. It returns at once. All those requests end with the layout.
@@ -76,13 +76,13 @@ func (s *Server) ServeHTTP(response http.ResponseWriter, request *http.Request) 
 }
 
 func (s *Server) serveAnnouncement(response http.ResponseWriter, request *http.Request) {
-	announcement := s.announcement.Load()
-	if announcement == nil {
+	layout := s.announced.Load()
+	if layout == nil {
 		response.WriteHeader(http.StatusServiceUnavailable)
 		return
 	}
 	link.GetFlow(request.Context()).Class = link.Control
-	cbor.NewEncoder(response).Encode(announcement) // After an error, the peer has gone.
+	cbor.NewEncoder(response).Encode(layout.Announce()) // After an error, the peer has gone.
 }
 
 func (s *Server) serveFile(response http.ResponseWriter, request *http.Request) {

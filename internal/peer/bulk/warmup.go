@@ -21,11 +21,11 @@ const (
 // listRowShares returns the shares of this worker's rows in the ranges of layout, in a large round.
 // There is at least one.
 func (d *Downloader) listRowShares(layout pool.Announcement) []share {
-	ranges, rows := make([]extent.Set, len(layout.Endpoints)), layout.GetPartition(largeRowCount)
+	ranges, rows := make([]extent.Set, len(layout.Endpoints)), layout.GetNextWeights().GetPartition(largeRowCount)
 	for index := range ranges {
 		ranges[index] = rows.LocateColumns(index, 1, 1)
 	}
-	return listShares(d.layout.GetPartition(largeRowCount).LocateColumns(d.layout.Index, 1, 1), layout, ranges)
+	return listShares(d.layout.PredictWeights(0).GetPartition(largeRowCount).LocateColumns(d.layout.Index, 1, 1), layout, ranges)
 }
 
 // WarmUp refreshes the announcements of all peers, opens the MultiSourceConnections to their endpoints, and

@@ -41,7 +41,7 @@ func (m Meter) MeasureTotals(now time.Time) wire.UsageSample {
 	cpuTime, _ := MeasureProcess()
 	totals := wire.UsageSample{Time: now.UTC(), CPUSeconds: cpuTime.Seconds(), DiskSeconds: measureDisks(m.Paths)}
 	totals.BytesReceived, totals.BytesSent = m.GetTraffic()
-	totals.BusySeconds, totals.StolenSeconds = measureCores()
+	totals.BusySeconds, totals.StolenSeconds = MeasureCores()
 	return totals
 }
 
@@ -58,7 +58,7 @@ func MeasureProcess() (cpuTime time.Duration, peakRSSBytes uint64) {
 
 // MeasureStolenTime returns how long the host has suspended an average core of the process since the machine started.
 func MeasureStolenTime() time.Duration {
-	_, stolenSeconds := measureCores()
+	_, stolenSeconds := MeasureCores()
 	return time.Duration(stolenSeconds * float64(time.Second))
 }
 
@@ -68,9 +68,9 @@ var listAllowedCores = sync.OnceValue(func() []uint64 {
 	return status.CpusAllowedList
 })
 
-// measureCores returns the means over the cores that the process may use. It parses /proc/stat itself, because
+// MeasureCores returns the means over the cores that the process may use. It parses /proc/stat itself, because
 // procfs.Stat takes several times as long, and every process calls it twenty times a second.
-func measureCores() (busySeconds, stolenSeconds float64) {
+func MeasureCores() (busySeconds, stolenSeconds float64) {
 	const user, nice, system, irq, softIRQ, steal, ticksPerSecond = 0, 1, 2, 5, 6, 7, 100
 	content, _ := os.ReadFile("/proc/stat")
 	var count, busyTicks, stolenTicks float64

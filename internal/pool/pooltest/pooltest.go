@@ -18,8 +18,7 @@ func RunParts[Result any](ctx context.Context, ranges partition.Partition, run f
 	_, workers := pool.NewLocalLayouts(ctx, endpoints...)
 	parts := make([]partition.Part, len(workers))
 	for index, layout := range workers {
-		parts[index] = pool.NewMailbox(layout).NewPart(1, ranges.RowCount)
-		parts[index].Partition = ranges
+		parts[index] = pool.NewMailbox(layout).NewPart(1, ranges)
 	}
 	return pool.RunTasks(ctx, len(parts), func(ctx context.Context, index int) (Result, error) { return run(ctx, parts[index]) })
 }

@@ -48,9 +48,9 @@ func (c *cache) applyUpdate(change update) (added []chunk, lastLabel uint64) {
 	maxBodySize := min(max(128<<20, change.MaxRoundSize*protocol.SubmissionSize*5/4), int(c.memoryLimit/4))
 	for _, offered := range change.Chunks {
 		size := len(offered.Rows.Body)
-		_, isCached := c.chunks[offered.BodyHash]
+		_, isCached := c.chunks[offered.ID.BodyHash]
 		if !isCached && c.publishedRound <= offered.Label && offered.Label <= lastLabel && c.bodySize+size <= maxBodySize {
-			c.chunks[offered.BodyHash], c.bodySize, added = offered, c.bodySize+size, append(added, offered)
+			c.chunks[offered.ID.BodyHash], c.bodySize, added = offered, c.bodySize+size, append(added, offered)
 			c.addLabelSize(offered.Label, labelSize{bodySize: size})
 		}
 	}
@@ -70,7 +70,7 @@ func (c *cache) addLabelSize(label uint64, added labelSize) {
 func (c *cache) evictChunk(evicted chunk) {
 	c.bodySize -= len(evicted.Rows.Body)
 	c.addLabelSize(evicted.Label, labelSize{bodySize: -len(evicted.Rows.Body)})
-	delete(c.chunks, evicted.BodyHash)
+	delete(c.chunks, evicted.ID.BodyHash)
 }
 
 func (c *cache) evictLabels(isEvicted func(label uint64) bool) {

@@ -18,7 +18,7 @@ func TestBacklogTakesMemoryFromTheCaches(t *testing.T) {
 	}
 	addChunk := func(label uint64) {
 		added := rows{IDs: make([]byte, rowCount*protocol.SubmissionIDSize), Body: make([]byte, bodySize)}
-		c.applyUpdate(update{Chunks: []chunk{{BodyHash: protocol.Hash{byte(label)}, Label: label, Rows: added}}})
+		c.applyUpdate(update{Chunks: []chunk{{ID: chunkID{BodyHash: protocol.Hash{byte(label)}}, Label: label, Rows: added}}})
 	}
 	for label := range uint64(3) {
 		addChunk(label + 1)

@@ -7,7 +7,6 @@ import (
 	"sync"
 	"time"
 
-	"petrel.example/petrel/internal/crypto/partition"
 	"petrel.example/petrel/internal/pool"
 	"petrel.example/petrel/protocol"
 )
@@ -34,7 +33,6 @@ type Batch struct {
 // Distributor sends the batches that its process has verified to the workers of one layout. It is safe for concurrent use.
 type Distributor struct {
 	layout     *pool.Layout
-	prediction partition.Partition
 	hasChanges chan struct{}
 	// sendMutex keeps the updates in order.
 	sendMutex sync.Mutex
@@ -47,11 +45,7 @@ type Distributor struct {
 
 // NewDistributor returns a distributor to the workers of layout, which have called StartWorker.
 func NewDistributor(layout *pool.Layout) *Distributor {
-	return &Distributor{
-		layout:     layout,
-		prediction: layout.GetPartition(1 << predictionBits),
-		hasChanges: make(chan struct{}, 1),
-	}
+	return &Distributor{layout: layout, hasChanges: make(chan struct{}, 1)}
 }
 
 // Run sends the queued changes until ctx is done.
@@ -105,15 +99,15 @@ func (d *Distributor) Flush(ctx context.Context) {
 	d.queued, d.queuedSize, d.eviction = nil, 0, update{}
 	d.queueMutex.Unlock()
 
-	updates := slices.Repeat([]update{eviction}, len(d.layout.Workers))
+	updates, weights := slices.Repeat([]update{eviction}, len(d.layout.Workers)), d.layout.PredictWeights(0)
 	for _, batch := range batches {
 		parts := []rows{{IDs: batch.IDs, Body: batch.Body}}
 		if len(updates) > 1 {
-			parts = splitRows(parts[0], d.predictHolders(batch.IDs), len(updates))
+			parts = splitRows(parts[0], predictHolders(weights, batch.IDs), len(updates))
 		}
 		for holder, part := range parts {
 			if change := &updates[holder]; part.countRows() > 0 {
-				change.Chunks = append(change.Chunks, chunk{BodyHash: batch.BodyHash, Label: batch.Label, Rows: part})
+				change.Chunks = append(change.Chunks, chunk{ID: chunkID{BodyHash: batch.BodyHash, Weights: weights}, Label: batch.Label, Rows: part})
 				change.MaxRoundSize = batch.MaxRoundSize
 			}
 		}
@@ -127,12 +121,12 @@ func (d *Distributor) Flush(ctx context.Context) {
 }
 
 // predictHolders returns the worker that gets each of encodedIDs.
-func (d *Distributor) predictHolders(encodedIDs []byte) []byte {
-	ids := rows{IDs: encodedIDs}
+func predictHolders(weights pool.Weights, encodedIDs []byte) []byte {
+	ids, prediction := rows{IDs: encodedIDs}, weights.GetPartition(1<<predictionBits)
 	holders := make([]byte, ids.countRows())
-	for index := 0; index < len(holders) && len(d.layout.Workers) > 1; index++ {
+	for index := 0; index < len(holders) && prediction.CountRanges() > 1; index++ {
 		key := ids.getKey(index)
-		holders[index] = byte(d.prediction.FindOwner(int(binary.BigEndian.Uint32(key[:]) >> (32 - predictionBits))))
+		holders[index] = byte(prediction.FindOwner(int(binary.BigEndian.Uint32(key[:]) >> (32 - predictionBits))))
 	}
 	return holders
 }

@@ -85,7 +85,7 @@ func (f *fixture) openList(round uint64, batches ...Batch) (lists []*List, ids [
 	set.RowCount = len(ids)
 	id := cryptotest.Must(f.distributor.OpenList(f.t.Context(), set))
 	defer f.distributor.CloseList(id)
-	for index := range f.distributor.layout.GetPartition(len(ids)).CountRanges() {
+	for index := range f.distributor.layout.FixWeights(round, len(ids)).GetPartition(len(ids)).CountRanges() {
 		lists = append(lists, cryptotest.Must(f.workers[index].FindList(id)))
 	}
 	return lists, ids

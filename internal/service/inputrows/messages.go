@@ -15,14 +15,14 @@ import (
 )
 
 const (
-	updateMethod pool.Method[update, pool.Empty]       = "inputrows.update"
-	flushMethod  pool.Method[pool.Empty, pool.Empty]   = "inputrows.flush"
-	pinMethod    pool.Method[pinRequest, []int32]      = "inputrows.pin"
-	stageMethod  pool.Method[stageRequest, pool.Empty] = "inputrows.stage"
-	relayMethod  pool.Method[relayRequest, pool.Empty] = "inputrows.relay"
-	orderMethod  pool.Method[orderRequest, pool.Empty] = "inputrows.order"
-	readMethod   pool.Method[readRequest, rows]        = "inputrows.read"
-	closeMethod  pool.Method[ListID, pool.Empty]       = "inputrows.close"
+	updateMethod pool.Method[update, pool.Empty]         = "inputrows.update"
+	flushMethod  pool.Method[pool.Empty, pool.Empty]     = "inputrows.flush"
+	pinMethod    pool.Method[pinRequest, []pool.Weights] = "inputrows.pin"
+	stageMethod  pool.Method[stageRequest, pool.Empty]   = "inputrows.stage"
+	relayMethod  pool.Method[relayRequest, pool.Empty]   = "inputrows.relay"
+	orderMethod  pool.Method[orderRequest, pool.Empty]   = "inputrows.order"
+	readMethod   pool.Method[readRequest, rows]          = "inputrows.read"
+	closeMethod  pool.Method[ListID, pool.Empty]         = "inputrows.close"
 )
 
 // ListID names an open list. It is unique in the coordinator's process, so no other layout has it.
@@ -61,12 +61,19 @@ func (r *rows) appendRow(source rows, index int) {
 	r.IDs, r.Body = append(r.IDs, source.getID(index)...), append(r.Body, source.getSubmission(index)[:]...)
 }
 
-// chunk is the submissions of one batch that one worker holds, in the order of the batch.
-type chunk struct {
+// chunkID determines the rows that a worker has of a batch.
+type chunkID struct {
 	_        struct{}      `cbor:",toarray"`
 	BodyHash protocol.Hash // Of the whole batch.
-	Label    uint64
-	Rows     rows
+	Weights  pool.Weights  // Those that predicted its holders.
+}
+
+// chunk is the submissions of one batch that one worker holds, in the order of the batch.
+type chunk struct {
+	_     struct{} `cbor:",toarray"`
+	ID    chunkID
+	Label uint64
+	Rows  rows
 }
 
 // update changes a worker's cache, which may refuse or evict any chunk.
@@ -78,7 +85,7 @@ type update struct {
 }
 
 // pinRequest opens a list, which keeps its cached chunks until it is closed. The
-// response has the indexes in BodyHashes of the chunks that the worker lacks.
+// response has the weights of the chunk of each batch, or none if the worker lacks it.
 type pinRequest struct {
 	List       ListID
 	BodyHashes []protocol.Hash // Of each batch of the input set, or zero.
@@ -109,6 +116,7 @@ type relayedBatch struct {
 type orderRequest struct {
 	List     ListID
 	RowCount int
+	Weights  pool.Weights
 	// Locations has an encoded location for each row of the worker's range, in order.
 	Locations []byte
 }
@@ -127,8 +135,8 @@ type location struct {
 
 const locationSize = 8
 
-// A batch's indexes fit a location, and a pool's workers the bits of a uint64.
-const _ = uint16(protocol.MaxBatchSize) + uint16(64-pool.MaxWorkerCount)
+// A batch's indexes fit a location.
+const _ = uint16(protocol.MaxBatchSize)
 
 func (l location) encodeAt(locations []byte, position int) {
 	binary.LittleEndian.PutUint64(locations[position*locationSize:], uint64(l.batch)|uint64(l.index)<<32|uint64(l.holder)<<48)

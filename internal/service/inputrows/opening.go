@@ -47,7 +47,8 @@ type opening struct {
 
 // OpenList gives each range its rows of set. Worker.FindList returns them until CloseList.
 func (d *Distributor) OpenList(ctx context.Context, set InputSet) (_ ListID, err error) {
-	o := &opening{InputSet: set, layout: d.layout, ranges: d.layout.GetPartition(set.RowCount)}
+	weights := d.layout.FixWeights(set.Round, set.RowCount)
+	o := &opening{InputSet: set, layout: d.layout, ranges: weights.GetPartition(set.RowCount)}
 	o.id = ListID{Round: set.Round, Number: lastListNumber.Add(1)}
 	for index := range o.ranges.CountRanges() {
 		o.numberings = append(o.numberings, o.ranges.GetRows(index))
@@ -62,13 +63,13 @@ func (d *Distributor) OpenList(ctx context.Context, set InputSet) (_ ListID, err
 	if _, err := callWorkers(ctx, d.layout, flushMethod, pool.Empty{}); err != nil {
 		return o.id, err
 	}
-	uncached, err := o.locateCachedRows(ctx, d.predictHolders)
+	uncached, err := o.locateCachedRows(ctx)
 	if err == nil {
 		err = o.stageBatches(ctx, uncached)
 	}
 	if err == nil {
 		_, err = pool.RunTasks(ctx, len(o.locations), func(ctx context.Context, index int) (pool.Empty, error) {
-			return orderMethod.Call(ctx, d.layout.Workers[index], orderRequest{o.id, set.RowCount, o.locations[index]})
+			return orderMethod.Call(ctx, d.layout.Workers[index], orderRequest{o.id, set.RowCount, weights, o.locations[index]})
 		})
 	}
 	return o.id, err
@@ -84,7 +85,7 @@ func callWorkers[Request, Response any](ctx context.Context, layout *pool.Layout
 }
 
 // locateCachedRows opens the list on every worker. It returns the batches with rows of which some holder lacks its chunk.
-func (o *opening) locateCachedRows(ctx context.Context, predictHolders func([]byte) []byte) (uncached []int, err error) {
+func (o *opening) locateCachedRows(ctx context.Context) (uncached []int, err error) {
 	request, isNeeded := pinRequest{o.id, make([]protocol.Hash, len(o.Batches))}, make([]bool, len(o.Batches))
 	for batch, header := range o.Batches {
 		isNeeded[batch] = slices.ContainsFunc(o.Rows[batch], func(row int32) bool { return row != NoRow })
@@ -92,23 +93,20 @@ func (o *opening) locateCachedRows(ctx context.Context, predictHolders func([]by
 			request.BodyHashes[batch] = header.Body
 		}
 	}
-	missing, err := callWorkers(ctx, o.layout, pinMethod, request)
+	pinned, err := callWorkers(ctx, o.layout, pinMethod, request)
 	if err != nil {
 		return nil, err
 	}
-	lackingWorkers := make([]uint64, len(o.Batches)) // One bit for each.
-	for worker, batches := range missing {
-		for _, batch := range batches {
-			lackingWorkers[batch] |= 1 << worker
-		}
-	}
 	err = parallel.ForBlocks(ctx, len(o.Batches), 16, func(_, start, end int) error {
 		for batch := start; batch < end; batch++ {
-			if !isNeeded[batch] || o.IsFiltered {
+			first := slices.IndexFunc(pinned, func(weights []pool.Weights) bool { return weights[batch] != "" })
+			if first < 0 {
 				continue
 			}
-			holders := predictHolders(o.IDs[batch])
-			if !slices.ContainsFunc(holders, func(holder byte) bool { return lackingWorkers[batch]>>holder&1 == 1 }) {
+			// Two processes can have distributed one batch, each with other weights.
+			weights := pinned[first][batch]
+			holders := predictHolders(weights, o.IDs[batch])
+			if !slices.ContainsFunc(holders, func(holder byte) bool { return pinned[holder][batch] != weights }) {
 				o.locateRows(batch, holders)
 				isNeeded[batch] = false
 			}

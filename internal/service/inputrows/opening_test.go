@@ -6,20 +6,25 @@ import (
 	"testing"
 
 	"petrel.example/petrel/internal/crypto/cryptotest"
+	"petrel.example/petrel/internal/pool"
 	"petrel.example/petrel/internal/roundrecord"
 	"petrel.example/petrel/internal/service/batchstore"
 	"petrel.example/petrel/protocol"
 )
 
-// addRandomBatches adds count submissions of random bytes. This package checks no proofs.
-func (f *fixture) addRandomBatches(label byte, count int) (batches []Batch) {
+// drawBatches returns count submissions of random bytes. This package checks no proofs.
+func drawBatches(label byte, count int) [][]*protocol.Submission {
 	body := make([]byte, count*protocol.SubmissionSize)
 	rand.NewChaCha8([32]byte{label}).Read(body)
 	submissions := cryptotest.Must(roundrecord.SplitSubmissions(body))
 	for _, submission := range submissions {
 		copy(submission[:], []byte{1, 8: label})
 	}
-	for batch := range slices.Chunk(submissions, 500) {
+	return slices.Collect(slices.Chunk(submissions, 500))
+}
+
+func (f *fixture) addRandomBatches(label byte, count int) (batches []Batch) {
+	for _, batch := range drawBatches(label, count) {
 		batches = append(batches, f.addBatch(batch))
 	}
 	return batches
@@ -68,6 +73,37 @@ func TestIDsPredictMostOwners(t *testing.T) {
 		movedFraction := float64(f.movedRowCount.Load()) / rowCount
 		if t.Logf("%d late rows: %.3f of the rows moved", lateCount, movedFraction); movedFraction > maxMovedFraction {
 			t.Errorf("expected at most %.2f", maxMovedFraction)
+		}
+	}
+}
+
+func (f *fixture) setWeights(weights ...int) {
+	f.distributor.layout.SetBalance(pool.Balance{Weights: pool.NewWeights(weights), MaxRowCount: protocol.MaxRoundSizeLimit})
+}
+
+// The coordinator of the fixture fails to read any body, so each row comes from a cache.
+func TestPredictionsFollowTheWeights(t *testing.T) {
+	const rowCount = 100_000
+	for earlyCount, maxMovedFraction := range map[int]float64{0: 0.08, rowCount / 2: 0.25, rowCount: 0.4} {
+		f := newFixture(t, protocol.Hash{}, 4)
+		for _, worker := range f.workers {
+			worker.sums.takeSum(1)
+		}
+		var batches []Batch
+		for _, submissions := range drawBatches(1, rowCount) {
+			if len(batches)*len(submissions) == earlyCount {
+				f.setWeights(1, 3, 3, 3)
+			}
+			batches = append(batches, f.addBatch(submissions))
+		}
+		f.setWeights(1, 3, 3, 3)
+		lists, ids := f.openList(1, batches...)
+		f.requireRows(lists, ids)
+		if count := len(lists[0].positions); count != rowCount/10 {
+			t.Errorf("the slow worker has %d rows, expected %d", count, rowCount/10)
+		}
+		if movedFraction := float64(f.movedRowCount.Load()) / rowCount; movedFraction > maxMovedFraction {
+			t.Errorf("%d early rows: %.3f of the rows moved, expected at most %.2f", earlyCount, movedFraction, maxMovedFraction)
 		}
 	}
 }

@@ -10,7 +10,6 @@ import (
 
 	"petrel.example/petrel/internal/crypto/shuffle"
 	"petrel.example/petrel/internal/platform/parallel"
-	"petrel.example/petrel/protocol"
 )
 
 // This file computes a range's shuffle.InputSum while its chunks arrive. The sum is optional: without it,
@@ -164,19 +163,19 @@ func (l *List) TakeSum(ctx context.Context) (*shuffle.InputSum, error) {
 // listCorrections returns the terms that turn the sum of the chunks summed into that of l.
 // No weight of a row of l occurs in both.
 func (l *List) listCorrections(summed []summedChunk) (terms []shuffle.InputTerm) {
-	// isOpen[hash][i] is set while a summed submission has not been found in l.
-	isOpen := make(map[protocol.Hash][]bool, len(summed))
+	// isOpen[id][i] is set while a summed submission has not been found in l.
+	isOpen := make(map[chunkID][]bool, len(summed))
 	for _, added := range summed {
-		if isOpen[added.BodyHash] == nil { // After an eviction, a chunk can come again.
-			isOpen[added.BodyHash] = make([]bool, len(added.isCopy))
+		if isOpen[added.ID] == nil { // After an eviction, a chunk can come again.
+			isOpen[added.ID] = make([]bool, len(added.isCopy))
 		}
 		for index, isCopy := range added.isCopy {
-			isOpen[added.BodyHash][index] = isOpen[added.BodyHash][index] || !isCopy
+			isOpen[added.ID][index] = isOpen[added.ID][index] || !isCopy
 		}
 	}
 	isOpenByChunk := make([][]bool, len(l.chunks))
-	for index, hash := range l.bodyHashes {
-		isOpenByChunk[index] = isOpen[hash]
+	for index, id := range l.chunkIDs {
+		isOpenByChunk[index] = isOpen[id]
 	}
 	isSummed := make([]bool, len(l.positions))
 	for position, source := range l.positions {
@@ -188,7 +187,7 @@ func (l *List) listCorrections(summed []summedChunk) (terms []shuffle.InputTerm)
 		return bytes.Compare(l.chunks[source.chunk].getID(int(source.index)), id)
 	}
 	for _, added := range summed {
-		for index, isLeft := range isOpen[added.BodyHash] {
+		for index, isLeft := range isOpen[added.ID] {
 			if !isLeft || added.isCopy[index] {
 				continue
 			}

@@ -67,6 +67,21 @@ func TestIntakeSumIsCorrectedToTheInputSet(t *testing.T) {
 	}
 }
 
+func TestSumAllowsForAChunkThatReturnsWithOtherRows(t *testing.T) {
+	network := testnet.New(3)
+	f, submissions := newFixture(t, network.ID, 2), network.GenerateSubmissions(1, 120)
+	f.setWeights(1, 4)
+	batch := f.addBatch(submissions)
+	f.sumPending(1)
+	f.distributor.Evict(0, []protocol.Hash{batch.BodyHash})
+	f.distributor.Flush(t.Context())
+	f.setWeights(4, 1)
+	f.addBatch(submissions)
+	f.sumPending(1)
+	lists, _ := f.openList(1, batch)
+	checkListSum(t, network, lists[0])
+}
+
 // One known weight would let the first shuffler prove any list. So a
 // malicious entry must not be able to repeat a measurement of it by sending copies of a submission.
 func TestCopiesDoNotRepeatAWeight(t *testing.T) {

@@ -31,10 +31,10 @@ type Worker struct {
 // openList is what a worker has of an input set. The coordinator's calls on it come
 // one after another, except that stageRows fills different entries concurrently.
 type openList struct {
-	// bodyHashes and batches have the chunk of each batch. A staged or missing one has a zero hash.
-	bodyHashes []protocol.Hash
-	batches    []rows
-	ordered    *List // Worker.mutex guards it.
+	// chunkIDs and batches have the chunk of each batch. A staged or missing one has a zero ID.
+	chunkIDs []chunkID
+	batches  []rows
+	ordered  *List // Worker.mutex guards it.
 }
 
 // StartWorker serves the coordinator's Distributor until layout ends.
@@ -76,19 +76,17 @@ func (w *Worker) applyUpdate(_ context.Context, change update) (pool.Empty, erro
 	return pool.Empty{}, nil
 }
 
-func (w *Worker) pinChunks(_ context.Context, request pinRequest) (missing []int32, _ error) {
-	list := &openList{bodyHashes: make([]protocol.Hash, len(request.BodyHashes)), batches: make([]rows, len(request.BodyHashes))}
+func (w *Worker) pinChunks(_ context.Context, request pinRequest) ([]pool.Weights, error) {
+	count := len(request.BodyHashes)
+	list, weights := &openList{chunkIDs: make([]chunkID, count), batches: make([]rows, count)}, make([]pool.Weights, count)
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	for batch, hash := range request.BodyHashes {
-		if cached, isCached := w.cache.chunks[hash]; isCached {
-			list.bodyHashes[batch], list.batches[batch] = hash, cached.Rows
-		} else if hash != (protocol.Hash{}) {
-			missing = append(missing, int32(batch))
-		}
+		cached := w.cache.chunks[hash]
+		list.chunkIDs[batch], list.batches[batch], weights[batch] = cached.ID, cached.Rows, cached.ID.Weights
 	}
 	w.lists[request.List] = list
-	return missing, nil
+	return weights, nil
 }
 
 func (w *Worker) findOpenList(id ListID) (*openList, error) {
@@ -108,7 +106,7 @@ func (w *Worker) stageRows(_ context.Context, request stageRequest) (pool.Empty,
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	for index, batch := range request.Batches {
-		list.bodyHashes[batch], list.batches[batch] = protocol.Hash{}, request.Rows[index]
+		list.chunkIDs[batch], list.batches[batch] = chunkID{}, request.Rows[index]
 	}
 	return pool.Empty{}, nil
 }
@@ -140,8 +138,8 @@ func (w *Worker) orderRows(ctx context.Context, request orderRequest) (pool.Empt
 		return pool.Empty{}, err
 	}
 	list := &List{
-		round: request.List.Round, sums: w.sums, bodyHashes: opened.bodyHashes,
-		numbering: w.layout.GetPartition(request.RowCount).GetRows(w.layout.Index),
+		round: request.List.Round, sums: w.sums, chunkIDs: opened.chunkIDs,
+		numbering: request.Weights.GetPartition(request.RowCount).GetRows(w.layout.Index),
 		positions: make([]rowPosition, len(request.Locations)/locationSize),
 	}
 	var reads []foreignRows

@@ -119,7 +119,7 @@ func (f *fixture) startWorkers(service *Service, weights ...int) {
 
 // joinRanges returns the file of columnCount columns whose ranges write writes.
 func (f *fixture) joinRanges(id inputrows.ListID, rowCount, columnCount, elementSize int, write func(*inputrows.List, context.Context, io.Writer) error) []byte {
-	content, ranges := make([]byte, rowCount*columnCount*elementSize), f.layout.GetPartition(rowCount)
+	content, ranges := make([]byte, rowCount*columnCount*elementSize), f.layout.GetNominalWeights().GetPartition(rowCount)
 	for index := range ranges.CountRanges() {
 		var part bytes.Buffer
 		requireNoError(f.t, write(cryptotest.Must(f.workers[index].FindList(id)), f.t.Context(), &part))

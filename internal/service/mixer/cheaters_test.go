@@ -37,7 +37,7 @@ func (f *fixture) failCall(method string, number int64) {
 // readStoredFile joins the ranges of a complete file.
 func (f *fixture) readStoredFile(file job.File, size int) []byte {
 	content := make([]byte, size)
-	for index, extents := range mixer.LocateFile(file, f.layout.GetPartition(f.rowCount)) {
+	for index, extents := range mixer.LocateFile(file, f.layout.GetNominalWeights().GetPartition(f.rowCount)) {
 		reader := f.stores[index].Open(mixer.GetFileName(1, file), int64(size), extents).NewReader(f.Context())
 		for _, e := range extents {
 			cryptotest.Must(reader.ReadAt(content[e.Start:e.End], e.Start))
@@ -56,7 +56,7 @@ func TestWithheldPlaintextsDelayNoOtherSum(t *testing.T) {
 		identities := make([]byte, rows.End*decrypt.PlaintextRowSize)
 		for combiner := 1; combiner <= 4; combiner++ {
 			file := f.newFile(job.PlaintextFile, combiner).SelectSlice(0, rows)
-			for index, extents := range mixer.LocateFile(file, f.layout.GetPartition(poolRowCount)) {
+			for index, extents := range mixer.LocateFile(file, f.layout.GetNominalWeights().GetPartition(poolRowCount)) {
 				stored := f.stores[index].Open(mixer.GetFileName(1, file), int64(len(identities)), extents)
 				start := extents[0].Start + decrypt.PlaintextRowSize
 				cryptotest.Must(stored.WriteAt(identities[start:extents[0].End], start))

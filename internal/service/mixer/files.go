@@ -51,9 +51,10 @@ func (f *poolFile) isLost() bool { return f.scope.layout.Context.Err() != nil }
 
 // newFile returns an empty file in the current layout. The caller holds Mixer.mutex.
 func (r *round) newFile(name job.File) *poolFile {
+	rowCount := countListRows(name)
 	return &poolFile{
 		fileVersion: fileVersion{name, r.lastID.Add(1)},
-		scope:       scope{r.layout, r.number, countListRows(name)},
+		scope:       scope{r.layout, r.number, rowCount, r.layout.FixWeights(r.number, rowCount)},
 		hashTurn:    make(chan struct{}, 1),
 	}
 }

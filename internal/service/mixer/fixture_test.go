@@ -179,7 +179,7 @@ func (f *fixture) putFile(kind job.FileKind, operator int, content []byte) job.F
 }
 
 func (f *fixture) storeFile(file job.File, content []byte) job.File {
-	for index, extents := range mixer.LocateFile(file, f.layout.GetPartition(f.rowCount)) {
+	for index, extents := range mixer.LocateFile(file, f.layout.GetNominalWeights().GetPartition(f.rowCount)) {
 		stored := f.stores[index].Open(mixer.GetFileName(1, file), int64(len(content)), extents)
 		for _, e := range extents {
 			cryptotest.Must(stored.WriteAt(content[e.Start:e.End], e.Start))
@@ -192,7 +192,7 @@ func (f *fixture) storeFile(file job.File, content []byte) job.File {
 func (f *fixture) getWritten(file job.File) (content []byte) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	rangeExtents, readers := mixer.LocateFile(file, f.layout.GetPartition(f.rowCount)), map[int][]byte{}
+	rangeExtents, readers := mixer.LocateFile(file, f.layout.GetNominalWeights().GetPartition(f.rowCount)), map[int][]byte{}
 	for index, buffer := range f.written[file] {
 		if buffer != nil {
 			readers[index] = buffer.Bytes()

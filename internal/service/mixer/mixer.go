@@ -62,6 +62,7 @@ type Mixer struct {
 
 	mutex            sync.Mutex
 	layout           *pool.Layout
+	speeds           []workerSpeed // Of the workers of layout.
 	rounds           map[uint64]*round
 	precompute       precomputeRequest // RowCount is 0 during a round.
 	cancelPrecompute context.CancelFunc
@@ -91,7 +92,7 @@ func (m *Mixer) SetLayout(layout *pool.Layout) {
 	progressMethod.Handle(layout.Mux, m.receiveProgress)
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	m.layout = layout
+	m.layout, m.speeds = layout, make([]workerSpeed, len(layout.Workers))
 	m.startPrecompute()
 }
 

@@ -46,7 +46,7 @@ func (m *Mixer) startPrecompute() {
 
 // findRange returns this worker's range of a round of rowCount rows, and its number of rows, which is 0 if it has none.
 func (w *Worker) findRange(rowCount int) (partition.Part, int) {
-	part := partition.Part{Partition: w.layout.GetPartition(rowCount), Index: w.layout.Index}
+	part := partition.Part{Partition: w.layout.PredictWeights(rowCount).GetPartition(rowCount), Index: w.layout.Index}
 	if part.Index >= part.CountRanges() {
 		return part, 0
 	}

@@ -34,14 +34,16 @@ type scope struct {
 	layout   *pool.Layout
 	round    uint64
 	rowCount int
+	weights  pool.Weights
 }
 
-func (s scope) getPartition() partition.Partition { return s.layout.GetPartition(s.rowCount) }
+func (s scope) getPartition() partition.Partition { return s.weights.GetPartition(s.rowCount) }
 
 // envelope is a task's request with its scope. The call itself names the layout.
 type envelope[Request any] struct {
 	Round    uint64
 	RowCount int
+	Weights  pool.Weights
 	Job      pool.JobID
 	Request  Request
 }
@@ -58,8 +60,9 @@ type task[Request, Response any] string
 // rangeTask is a running task.
 type rangeTask struct {
 	*workerRound
-	job  pool.JobID
-	part partition.Part
+	job     pool.JobID
+	part    partition.Part
+	weights pool.Weights
 }
 
 func (m *Mixer) newJobID() pool.JobID { return pool.JobID(m.lastID.Add(1)) }
@@ -75,7 +78,8 @@ func (t task[Request, Response]) handle(w *Worker, serve func(rangeTask, context
 		ctx, cancel := context.WithCancel(parallel.WithNiceness(ctx, criticalNiceness))
 		defer cancel()
 		defer context.AfterFunc(r.ctx, cancel)()
-		result.Response, err = serve(rangeTask{r, e.Job, w.mailbox.NewPart(e.Job, e.RowCount)}, ctx, e.Request)
+		part := w.mailbox.NewPart(e.Job, e.Weights.GetPartition(e.RowCount))
+		result.Response, err = serve(rangeTask{r, e.Job, part, e.Weights}, ctx, e.Request)
 		if errors.Is(err, bulk.ErrSourceFailed) {
 			err = &rejection{Cause: err.Error(), IsSourceFailure: true}
 		}
@@ -89,7 +93,7 @@ func (t task[Request, Response]) handle(w *Worker, serve func(rangeTask, context
 // runOne runs t on the range at index. A task that exchanges nothing needs no id.
 func (t task[Request, Response]) runOne(ctx context.Context, s scope, index int, id pool.JobID, request Request) (Response, error) {
 	method := pool.Method[envelope[Request], outcome[Response]](t)
-	result, err := method.Call(ctx, s.layout.Workers[index], envelope[Request]{s.round, s.rowCount, id, request})
+	result, err := method.Call(ctx, s.layout.Workers[index], envelope[Request]{s.round, s.rowCount, s.weights, id, request})
 	if err != nil && len(s.layout.Workers) > 1 {
 		err = fmt.Errorf("range %d: %w", index, err)
 	} else if result.Rejection != nil {

@@ -83,6 +83,7 @@ func StartWorker(layout *pool.Layout, config WorkerConfig) *Worker {
 		keys:         map[protocol.Hash]*workerKey{},
 		rounds:       map[uint64]*workerRound{},
 	}
+	balanceMethod.Handle(layout.Mux, w.setBalance)
 	discardMethod.Handle(layout.Mux, w.discardRounds)
 	offerMethod.Handle(layout.Mux, w.offerFile)
 	precomputeMethod.Handle(layout.Mux, w.precomputeRange)

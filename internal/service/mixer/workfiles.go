@@ -54,7 +54,7 @@ func (t rangeTask) openFile(version fileVersion) *workFile {
 	name, kind := version.Name, fileKinds[version.Name.Kind]
 	file := &workFile{
 		fileVersion:    version,
-		scope:          scope{t.layout, t.number, t.part.RowCount},
+		scope:          scope{t.layout, t.number, t.part.RowCount, t.weights},
 		rangeExtents:   LocateFile(name, t.part.Partition),
 		preparedShares: map[roundrecord.Slice]*preparedShare{},
 	}

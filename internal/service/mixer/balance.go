@@ -1,0 +1,119 @@
+package mixer
+
+import (
+	"context"
+	"math"
+	"slices"
+	"time"
+
+	"petrel.example/petrel/internal/crypto/partition"
+	"petrel.example/petrel/internal/pool"
+	"petrel.example/petrel/protocol"
+)
+
+// This file sizes the ranges by the workers' speeds. journal/ranges-by-speed.md has the measurements.
+
+const (
+	// usageDecay is the weight that earlier usage keeps at each self-test.
+	usageDecay = 0.6
+	// priorBusySeconds keeps an idle machine at full speed. Its stolen time is mostly that of waking up.
+	priorBusySeconds = 0.25
+	// selfTestSampleCount is the number of self-tests of which a worker's fastest counts.
+	selfTestSampleCount = 6
+	// minHealthySpeed is the least speed that a self-test shows if it shares the cores with a burst.
+	minHealthySpeed = 0.7
+	minSpeed        = 0.2
+	// minGain is the factor by which new weights must shorten the slowest range. A change moves rows after the cutoff.
+	minGain = 1.15
+)
+
+// workerSpeed estimates one worker's speed from its self-tests.
+type workerSpeed struct {
+	latest                     speedSample
+	busySeconds, stolenSeconds float64
+	rowTimes                   []float64
+}
+
+// addSample takes the result of a self-test of the whole pool with rowCount rows.
+func (s *workerSpeed) addSample(sample speedSample, rowCount int) {
+	if len(s.rowTimes) > 0 {
+		s.busySeconds = s.busySeconds*usageDecay + sample.BusySeconds - s.latest.BusySeconds
+		s.stolenSeconds = s.stolenSeconds*usageDecay + sample.StolenSeconds - s.latest.StolenSeconds
+	}
+	s.latest = sample
+	s.rowTimes = append(s.rowTimes, float64(max(sample.Duration, time.Nanosecond))/float64(rowCount))
+	s.rowTimes = s.rowTimes[max(len(s.rowTimes)-selfTestSampleCount, 0):]
+}
+
+// estimateSpeeds returns a fraction of full speed for each of workers. A self-test is too short
+// to show stolen time, and stolen time does not show a slow processor or another program.
+func estimateSpeeds(workers []workerSpeed) []float64 {
+	fastestRowTime := math.Inf(1)
+	for _, w := range workers {
+		fastestRowTime = min(fastestRowTime, slices.Min(w.rowTimes))
+	}
+	speeds := make([]float64, len(workers))
+	for index, w := range workers {
+		speed := (w.busySeconds + priorBusySeconds) / (w.busySeconds + priorBusySeconds + max(w.stolenSeconds, 0))
+		if tested := fastestRowTime / slices.Min(w.rowTimes); tested < minHealthySpeed && len(w.rowTimes) == selfTestSampleCount {
+			speed = min(speed, tested)
+		}
+		speeds[index] = max(speed, minSpeed)
+	}
+	return speeds
+}
+
+// chooseBalance keeps the nominal weights, or else the current ones, unless those that follow the speeds gain minGain.
+func chooseBalance(nominal, current pool.Weights, workers []workerSpeed) pool.Balance {
+	rates := estimateSpeeds(workers)
+	for index, share := range nominal.ListShares() {
+		rates[index] *= share
+	}
+	getDuration := func(weights pool.Weights) (slowest float64) {
+		for index, share := range weights.ListShares() {
+			slowest = max(slowest, share/rates[index])
+		}
+		return slowest
+	}
+	ideal := make([]int, len(rates))
+	for index, rate := range rates {
+		ideal[index] = int(math.Ceil(rate / slices.Max(rates) * partition.MaxWeight))
+	}
+	candidates := []pool.Weights{nominal, current, pool.NewWeights(ideal)}
+	balance := pool.Balance{MaxRowCount: protocol.MaxRoundSizeLimit}
+	balance.Weights = candidates[slices.IndexFunc(candidates, func(weights pool.Weights) bool {
+		return getDuration(weights) < minGain*getDuration(candidates[2])
+	})]
+	for index, share := range balance.Weights.ListShares() {
+		balance.MaxRowCount = min(balance.MaxRowCount, int(float64(workers[index].latest.MaxRowCount)/share))
+	}
+	return balance
+}
+
+const balanceMethod pool.Method[pool.Balance, pool.Empty] = "mixer.balance"
+
+// updateBalance takes the samples of a self-test of layout with rowCount rows.
+func (m *Mixer) updateBalance(layout *pool.Layout, samples []speedSample, rowCount int) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if layout != m.layout || len(samples) == 1 {
+		return
+	}
+	for index, sample := range samples {
+		m.speeds[index].addSample(sample, rowCount)
+	}
+	previous := layout.PredictWeights(0)
+	balance := chooseBalance(layout.GetNominalWeights(), previous, m.speeds)
+	layout.SetBalance(balance)
+	notifyWorkers(m.ctx, m, balanceMethod, balance)
+	if balance.Weights != previous {
+		m.Logger.Info("resized the workers' ranges by their speeds", "weights", balance.Weights.List())
+		m.startPrecompute()
+	}
+}
+
+// setBalance lets intake and the precomputation prepare for the next round's ranges.
+func (w *Worker) setBalance(_ context.Context, balance pool.Balance) (pool.Empty, error) {
+	w.layout.SetBalance(balance)
+	return pool.Empty{}, nil
+}

@@ -1,0 +1,85 @@
+package mixer
+
+import (
+	"math"
+	"slices"
+	"testing"
+	"time"
+
+	"petrel.example/petrel/internal/pool"
+)
+
+// machineState is what a worker does between two self-tests.
+type machineState struct {
+	busySeconds, stolenSeconds float64
+	duration                   time.Duration
+}
+
+var (
+	healthyMachine = machineState{2, 0.1, 16 * time.Millisecond}
+	stolenMachine  = machineState{1.6, 2.4, 17 * time.Millisecond}
+)
+
+func sampleMachines(workers []workerSpeed, count int, states ...machineState) {
+	for range count {
+		for index, state := range states {
+			last := workers[index].latest
+			sample := speedSample{state.duration, last.BusySeconds + state.busySeconds, last.StolenSeconds + state.stolenSeconds, 2_000_000}
+			workers[index].addSample(sample, 4096)
+		}
+	}
+}
+
+func TestRangesFollowTheWorkersSpeeds(t *testing.T) {
+	nominal := pool.NewWeights([]int{8, 8, 8, 8})
+	for name, test := range map[string]struct {
+		state         machineState
+		expectedShare float64
+	}{
+		"healthy":                      {healthyMachine, 0.25},
+		"an eighth stolen":             {machineState{2.1, 0.3, 16 * time.Millisecond}, 0.25},
+		"idle, and slow to wake":       {machineState{0.01, 0.01, 16 * time.Millisecond}, 0.25},
+		"tested beside a burst":        {machineState{4, 0.1, 21 * time.Millisecond}, 0.25},
+		"three fifths stolen":          {stolenMachine, 0.126},
+		"a processor of half the rate": {machineState{4, 0.2, 32 * time.Millisecond}, 0.149},
+		"almost stopped":               {machineState{0.1, 4.9, time.Second}, 0.066},
+	} {
+		workers := make([]workerSpeed, 4)
+		sampleMachines(workers, 10, test.state, healthyMachine, healthyMachine, healthyMachine)
+		if share := chooseBalance(nominal, nominal, workers).Weights.ListShares()[0]; math.Abs(share-test.expectedShare) > 0.005 {
+			t.Errorf("%s: the share is %.3f, expected %.3f", name, share, test.expectedShare)
+		}
+	}
+}
+
+func TestWeightsIgnoreNoiseAndReturnToNominal(t *testing.T) {
+	nominal, workers := pool.NewWeights([]int{8, 16}), make([]workerSpeed, 2)
+	sampleMachines(workers, 10, stolenMachine, healthyMachine)
+	first := chooseBalance(nominal, nominal, workers).Weights
+	sampleMachines(workers, 1, machineState{1.8, 2.2, 17 * time.Millisecond}, healthyMachine)
+	if second := chooseBalance(nominal, first, workers).Weights; first == nominal || second != first {
+		t.Errorf("the weights went from %v to %v, expected one change from the nominal ones", first.List(), second.List())
+	}
+	sampleMachines(workers, 6, healthyMachine, healthyMachine)
+	if last := chooseBalance(nominal, first, workers).Weights; last != nominal {
+		t.Errorf("the weights are %v, expected the nominal ones", last.List())
+	}
+}
+
+func TestRoundKeepsItsWeightsAndFitsEveryWorker(t *testing.T) {
+	layout, _ := pool.NewLocalLayouts(t.Context(), slices.Repeat([]pool.Endpoint{{Weight: 8}}, 2)...)
+	nominal, workers := layout.GetNominalWeights(), make([]workerSpeed, 2)
+	sampleMachines(workers, 10, stolenMachine, healthyMachine)
+	balance := chooseBalance(nominal, nominal, workers)
+	layout.SetBalance(balance)
+	if count := balance.Weights.GetPartition(balance.MaxRowCount).CountRows(1); count > 2_000_008 || count < 1_999_000 {
+		t.Errorf("the fast worker has %d rows of the largest round, expected its limit of 2,000,000", count)
+	}
+	if layout.FixWeights(1, balance.MaxRowCount) != balance.Weights || layout.FixWeights(2, balance.MaxRowCount+1) != nominal {
+		t.Errorf("the weights are %v, expected those of the balance in round 1 only", layout.Announce().RoundWeights)
+	}
+	layout.SetBalance(pool.Balance{})
+	if layout.FixWeights(1, 1) != balance.Weights || layout.Announce().GetWeights(1) != balance.Weights {
+		t.Error("a later balance changed the weights of a started round")
+	}
+}
