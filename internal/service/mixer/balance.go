@@ -15,9 +15,7 @@ import (
 
 const (
 	// usageDecay is the weight that earlier usage keeps at each self-test.
-	usageDecay = 0.6
-	// priorBusySeconds keeps an idle machine at full speed. Its stolen time is mostly that of waking up.
-	priorBusySeconds = 0.25
+	usageDecay = 0.7
 	// selfTestSampleCount is the number of self-tests of which a worker's fastest counts.
 	selfTestSampleCount = 6
 	// minHealthySpeed is the least speed that a self-test shows if it shares the cores with a burst.
@@ -37,8 +35,10 @@ type workerSpeed struct {
 // addSample takes the result of a self-test of the whole pool with rowCount rows.
 func (s *workerSpeed) addSample(sample speedSample, rowCount int) {
 	if len(s.rowTimes) > 0 {
-		s.busySeconds = s.busySeconds*usageDecay + sample.BusySeconds - s.latest.BusySeconds
-		s.stolenSeconds = s.stolenSeconds*usageDecay + sample.StolenSeconds - s.latest.StolenSeconds
+		busy, stolen := max(sample.BusySeconds-s.latest.BusySeconds, 0), max(sample.StolenSeconds-s.latest.StolenSeconds, 0)
+		// A core that often idles is also stolen while it wakes up, which a round's load avoids.
+		utilization := min((busy+stolen)/max(sample.Uptime-s.latest.Uptime, time.Millisecond).Seconds(), 1)
+		s.busySeconds, s.stolenSeconds = s.busySeconds*usageDecay+busy, s.stolenSeconds*usageDecay+stolen*utilization
 	}
 	s.latest = sample
 	s.rowTimes = append(s.rowTimes, float64(max(sample.Duration, time.Nanosecond))/float64(rowCount))
@@ -54,8 +54,11 @@ func estimateSpeeds(workers []workerSpeed) []float64 {
 	}
 	speeds := make([]float64, len(workers))
 	for index, w := range workers {
-		speed := (w.busySeconds + priorBusySeconds) / (w.busySeconds + priorBusySeconds + max(w.stolenSeconds, 0))
-		if tested := fastestRowTime / slices.Min(w.rowTimes); tested < minHealthySpeed && len(w.rowTimes) == selfTestSampleCount {
+		speed := 1.0
+		if w.stolenSeconds > 0 {
+			speed = w.busySeconds / (w.busySeconds + w.stolenSeconds)
+		}
+		if tested := fastestRowTime / slices.Min(w.rowTimes); tested < minHealthySpeed {
 			speed = min(speed, tested)
 		}
 		speeds[index] = max(speed, minSpeed)
@@ -101,6 +104,9 @@ func (m *Mixer) updateBalance(layout *pool.Layout, samples []speedSample, rowCou
 	}
 	for index, sample := range samples {
 		m.speeds[index].addSample(sample, rowCount)
+	}
+	if len(m.speeds[0].rowTimes) < selfTestSampleCount {
+		return
 	}
 	previous := layout.PredictWeights(0)
 	balance := chooseBalance(layout.GetNominalWeights(), previous, m.speeds)

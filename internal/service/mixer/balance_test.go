@@ -9,7 +9,7 @@ import (
 	"petrel.example/petrel/internal/pool"
 )
 
-// machineState is what a worker does between two self-tests.
+// machineState is what a worker does in the 5 s between two self-tests.
 type machineState struct {
 	busySeconds, stolenSeconds float64
 	duration                   time.Duration
@@ -17,15 +17,17 @@ type machineState struct {
 
 var (
 	healthyMachine = machineState{2, 0.1, 16 * time.Millisecond}
-	stolenMachine  = machineState{1.6, 2.4, 17 * time.Millisecond}
+	stolenMachine  = machineState{2, 3, 17 * time.Millisecond}
 )
 
 func sampleMachines(workers []workerSpeed, count int, states ...machineState) {
 	for range count {
 		for index, state := range states {
 			last := workers[index].latest
-			sample := speedSample{state.duration, last.BusySeconds + state.busySeconds, last.StolenSeconds + state.stolenSeconds, 2_000_000}
-			workers[index].addSample(sample, 4096)
+			workers[index].addSample(speedSample{
+				Duration: state.duration, BusySeconds: last.BusySeconds + state.busySeconds, StolenSeconds: last.StolenSeconds + state.stolenSeconds,
+				Uptime: last.Uptime + 5*time.Second, MaxRowCount: 2_000_000,
+			}, 4096)
 		}
 	}
 }
@@ -40,9 +42,9 @@ func TestRangesFollowTheWorkersSpeeds(t *testing.T) {
 		"an eighth stolen":             {machineState{2.1, 0.3, 16 * time.Millisecond}, 0.25},
 		"idle, and slow to wake":       {machineState{0.01, 0.01, 16 * time.Millisecond}, 0.25},
 		"tested beside a burst":        {machineState{4, 0.1, 21 * time.Millisecond}, 0.25},
-		"three fifths stolen":          {stolenMachine, 0.126},
-		"a processor of half the rate": {machineState{4, 0.2, 32 * time.Millisecond}, 0.149},
-		"almost stopped":               {machineState{0.1, 4.9, time.Second}, 0.066},
+		"three fifths stolen":          {stolenMachine, 0.120},
+		"a processor of half the rate": {machineState{4, 0.2, 32 * time.Millisecond}, 0.145},
+		"almost stopped":               {machineState{0.1, 4.9, time.Second}, 0.064},
 	} {
 		workers := make([]workerSpeed, 4)
 		sampleMachines(workers, 10, test.state, healthyMachine, healthyMachine, healthyMachine)
@@ -56,11 +58,11 @@ func TestWeightsIgnoreNoiseAndReturnToNominal(t *testing.T) {
 	nominal, workers := pool.NewWeights([]int{8, 16}), make([]workerSpeed, 2)
 	sampleMachines(workers, 10, stolenMachine, healthyMachine)
 	first := chooseBalance(nominal, nominal, workers).Weights
-	sampleMachines(workers, 1, machineState{1.8, 2.2, 17 * time.Millisecond}, healthyMachine)
+	sampleMachines(workers, 1, machineState{2.3, 2.7, 17 * time.Millisecond}, healthyMachine)
 	if second := chooseBalance(nominal, first, workers).Weights; first == nominal || second != first {
 		t.Errorf("the weights went from %v to %v, expected one change from the nominal ones", first.List(), second.List())
 	}
-	sampleMachines(workers, 6, healthyMachine, healthyMachine)
+	sampleMachines(workers, 9, healthyMachine, healthyMachine)
 	if last := chooseBalance(nominal, first, workers).Weights; last != nominal {
 		t.Errorf("the weights are %v, expected the nominal ones", last.List())
 	}

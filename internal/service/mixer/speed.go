@@ -24,6 +24,7 @@ type speedSample struct {
 	Duration time.Duration
 	// BusySeconds and StolenSeconds are those of an average core, since the machine started.
 	BusySeconds, StolenSeconds float64
+	Uptime                     time.Duration // Of the worker, in its layout.
 	// MaxRowCount is the size of the largest range that fits its memory and its disk.
 	MaxRowCount int
 }
@@ -70,6 +71,7 @@ func (w *Worker) measureSpeed(ctx context.Context, spec job.MeasureSpeed) (sampl
 	warmDuration, err := timeDecoding(ctx, rowCount)
 	sample.Duration = min(sample.Duration, warmDuration)
 	sample.BusySeconds, sample.StolenSeconds = machineusage.MeasureCores()
+	sample.Uptime = time.Since(w.startTime)
 	freeBytes, _ := store.GetFreeBytes(w.Parts.DataPath) // After an error, the ranges stay nominal.
 	sample.MaxRowCount = int(min(uint64(GetMaxRowCount()), freeBytes/rowDiskSize))
 	return sample, err

@@ -51,6 +51,7 @@ type Worker struct {
 	WorkerConfig
 	layout     *pool.Layout
 	mailbox    *pool.Mailbox
+	startTime  time.Time
 	goroutines sync.WaitGroup
 	fetches    sync.Map // From pool.JobID to *runningFetch.
 	// pipelineStages has the *pipelineStage of each running shuffle and combination as a key.
@@ -80,6 +81,7 @@ func StartWorker(layout *pool.Layout, config WorkerConfig) *Worker {
 		WorkerConfig: config,
 		layout:       layout,
 		mailbox:      pool.NewMailbox(layout),
+		startTime:    time.Now(),
 		keys:         map[protocol.Hash]*workerKey{},
 		rounds:       map[uint64]*workerRound{},
 	}
