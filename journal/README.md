@@ -40,6 +40,8 @@ Each file in [bugs/](bugs) records one bug: its finder, symptom, cause, fix, cos
 | [pool-bursts](pool-bursts.md) | What delayed receipts on a pool's workers |
 | [worker-loss](worker-loss.md) | Seven faults of a worker in every phase, their cost in a large round, and random faults |
 | [pool-full-size](pool-full-size.md) | 6,000,000 rows on 36 machines, and where the time goes |
+| [ranges-by-speed](ranges-by-speed.md) | Giving a slow worker fewer rows |
+| [worst-day](worst-day.md) | Failures at the peak, on separate machines |
 | [slow-workers](slow-workers.md) | Why one slow worker slowed every round |
 | [pool-mixer](pool-mixer.md) | Running a round on several machines |
 | [wait-budgets](wait-budgets.md) | Bounding the time that a round waits for each peer |

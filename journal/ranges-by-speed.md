@@ -1,0 +1,60 @@
+# Giving a slow worker fewer rows
+
+## Problem
+
+A healthy round of 5,682,049 rows took 149.6 s on R4, and the next, of 6,000,000, took 84.5 s (commit 10628c35, on Zen 4 with the capacity limit raised). Both had nine shuffles.
+In the first, two coordinators' machines lost 60% to 70% of their time to their hosts. One of those operators signed its stage 59 s after its predecessor. We have no trace of it,
+but in the second round another coordinator was verifying batches itself, which it does once a worker takes none for 3 s. In the second round:
+
+| Phase | Half | 90% | Last | Computing | Transferring | Disk | Waiting, and for what | Stolen |
+|---|---|---|---|---|---|---|---|---|
+| Agreement | 0.30 | 0.31 | 0.32 | 10% | 0% | 0% | 90%: seals and the proposal 34%, votes 33%, batches 21% | 6% |
+| Cascade | 33.16 | 33.19 | 33.21 | 30% | 6% | 0% | 63%: stages 50%, lists 10%, columns 3% | 7% |
+| Proving | 55.40 | 55.56 | 55.64 | 83% | 4% | 0% | 13%: proofs 8%, columns 3% | 7% |
+| Verifying | 70.48 | 90.77 | 109.17 | 62% | 0% | 0% | 38%: slices 16%, the gate 13%, files 5% | 8% |
+| Decrypting | 84.31 | 101.52 | 114.57 | 48% | 3% | 0% | 49%: slices 36%, publication 7%, signatures 5% | 6% |
+| Publishing | 84.49 | 101.54 | 114.57 | 0% | 0% | 12% | 88%: signatures 82%, publication 7% | 2% |
+
+That is 4.9 times the limit of 17.3 s. One worker, with half of its time stolen, set the pace three times, while the other three of its pool were a quarter busy in the cascade:
+
+| Job | Pools without a slow worker | That pool |
+|---|---|---|
+| Shuffle, which all later hops follow | 6.5 s at the first position | 21.1 s |
+| Proof, which every verifier needs | 9.7 to 10.9 s | 22.1 s |
+| Combining a slice, which every sort needs | 2.9 to 4.0 s | 12.0 s |
+
+## Wrong guess
+
+[We had rejected](slow-workers.md) ranges by speed, because only about half of the slow workers had shown stolen time before the cutoff. We had looked at the stolen part of the *wall* time, which is small
+on a machine that is two thirds idle. The stolen part of the time that a machine *asked for* shows all four slow workers of this round a minute ahead: 63%, 45%, 46% and 56% before the cutoff, and 51%, 35%, 35% and 50% after it.
+
+## Choosing the estimate
+
+We replayed the counters of 72 machines from two rounds. The figure is a pool's time for its slowest range, against a pool without stolen time, as the mean of 18 pools.
+
+| Weights | Earlier samples keep 0.6 of their weight in 5 s | 0.8 | 0.9 |
+|---|---|---|---|
+| Equal | 1.65 | | |
+| Busy time, over busy and stolen time | 1.31 | 1.29 | 1.29 |
+| The same, with stolen time multiplied by the machine's utilization (chosen, with 0.7) | 1.27 | 1.27 | 1.27 |
+| With the square of the utilization | 1.25 | 1.27 | 1.28 |
+| Known from the round itself, which is also the limit for moving work during it | 1.16 | | |
+
+A core that often idles is stolen while it wakes, so the plain ratio overstates: 57% before the cutoff became 12% to 17% in the round. With it, the pools changed their weights every 5 to 15 s.
+
+**Moving verification and decryption during the round** could reach the last row at best, which is 9% better. It would help neither the shuffle nor the proof, whose secrets cannot move, and those were 27 of the 36 s that this worker cost. We did not build it.
+
+## Design
+
+| Choice | Reason |
+|---|---|
+| Weights belong to a round, and not to the layout | A new layout drops the pads, the cached rows and the weighted sum. |
+| The ID's predicted owner follows the present weights, and each cached chunk names those that it was split with | With a fixed prediction, weights of 1, 3, 3, 3 move 30% of the rows after the cutoff, half of them out of the slow worker, and the sum's corrections exceed its gain. |
+| A change must gain 15% | Each one moves the rows that were predicted before it. |
+| The self-test counts only below 0.7 of the pool's fastest | It shares the cores with intake, most of all on the coordinator's machine. It is the only measure of a slow processor, and of stolen time at a low load. |
+| A worker's self-test keeps its nominal size | A smaller test has more overhead for each row, which would shrink a small range further. |
+| A round whose larger ranges would exceed a worker's memory or disk gets the nominal weights | The capacity was promised for those. |
+| A peer that asks with old weights is refused, and resumes | Asking before each round would add a round trip to all of them. |
+| A sender charges a worker more for a batch while earlier ones are unanswered | A backlog there ended in a timeout, which sent the sender's batches to the coordinator. |
+
+Peers can slow one worker's self-test with a flood. That moves at most four fifths of its rows to the others.
