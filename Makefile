@@ -93,7 +93,7 @@ test-race:
 
 # A seed of the simulation runs on one goroutine.
 test-race-compute:
-	$(RUN_AT_LOW_PRIORITY) env $(RACE_TEST) -p 2 -parallel 4 -skip '^TestSeeds$$|^TestRotationSeeds|^TestLiarsAtAnyTiming' $(SIMULATION_PACKAGES) $(COMPUTE_PACKAGES)
+	$(RUN_AT_LOW_PRIORITY) env $(RACE_TEST) -p 2 -parallel 4 -skip '^TestSeeds$$|^TestRotationSeeds|^TestRosterSeeds|^TestLiarsAtAnyTiming' $(SIMULATION_PACKAGES) $(COMPUTE_PACKAGES)
 
 test-race-timed: test-race-serial
 	$(RACE_TEST) -p $(SERVICE_PARALLELISM) $(SERVICE_PACKAGES)

@@ -63,7 +63,7 @@ func translateOverrides(overrides map[int]string, network *protocol.Network) (ma
 // listRosterStartWrites is replica.ListRosterStartWrites for records.
 func (o *Operator) listRosterStartWrites(records *store.Store) ([]machine.Write, error) {
 	var readErr error
-	writes, err := replica.ListRosterStartWrites(o.membership.Configuration, func(key string) []byte {
+	writes, err := replica.ListRosterStartWrites(o.membership.Header, o.membership.Configuration, func(key string) []byte {
 		value, err := records.Get(key)
 		if !errors.Is(err, store.ErrNotFound) {
 			readErr = errors.Join(readErr, err)

@@ -155,7 +155,7 @@ func (p *amendmentPool) receive(received protocol.Amendment) {
 		p.receiveRosterKey(received)
 		return
 	}
-	if len(received.Approvals) > p.env.OperatorCount() || p.checkPending(received) != nil {
+	if len(received.Approvals) > p.env.OperatorCount() {
 		return
 	}
 	statement, merged := received.Statement(), received
@@ -164,9 +164,13 @@ func (p *amendmentPool) receive(received protocol.Amendment) {
 	if index >= 0 {
 		merged.Approvals = slices.Clone(p.pending[index].Approvals)
 	}
+	isNew := func(approval protocol.Signature) bool { return !isApprovedBy(merged, approval.Operator) }
+	if !slices.ContainsFunc(received.Approvals, isNew) || p.checkPending(received) != nil {
+		return
+	}
 	isAccepted := false
 	for _, approval := range received.Approvals {
-		if !isApprovedBy(merged, approval.Operator) && p.env.Keys.Verify(statement, approval) == nil {
+		if isNew(approval) && p.env.Keys.Verify(statement, approval) == nil {
 			merged.Approvals = append(merged.Approvals, approval)
 			isAccepted = isAccepted || index >= 0 || p.hasCapacity(approval.Operator)
 		}

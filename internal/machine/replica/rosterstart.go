@@ -21,9 +21,10 @@ var ErrLaterRoster = errors.New("the data directory belongs to a later roster")
 
 // ListRosterStartWrites returns the writes that make a store belong to the roster of configuration.Network(), or nil
 // if it does. They replace all records of the previous roster, so that no replica sees two, and must be applied
-// atomically. configuration is that of the last header of that roster. getRecord returns nil for a missing record.
+// atomically. header is the last one of the previous roster, and configuration is that of header. getRecord
+// returns nil for a missing record.
 func ListRosterStartWrites(
-	configuration *protocol.Configuration, getRecord func(key string) []byte,
+	header protocol.SignedHeader, configuration *protocol.Configuration, getRecord func(key string) []byte,
 ) ([]machine.Write, error) {
 	network, storedLabel := configuration.Network(), uint64(1)
 	firstLabel := network.GetFirstLabel()
@@ -37,8 +38,7 @@ func ListRosterStartWrites(
 	} else if storedLabel > firstLabel {
 		return nil, fmt.Errorf("%w, from label %d", ErrLaterRoster, storedLabel)
 	}
-	changes := network.ListRosterChangesUpTo(firstLabel)
-	records, err := publish.CreateRosterRecords(changes[len(changes)-1].Header, configuration, getRecord)
+	records, err := publish.CreateRosterRecords(header, configuration, getRecord)
 	if err != nil {
 		return nil, err
 	}

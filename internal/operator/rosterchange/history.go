@@ -106,7 +106,9 @@ func (h History) GetProposal() protocol.RosterProposal {
 
 // Membership is the last roster of one operator among those that have started.
 type Membership struct {
-	// Configuration is that with which the roster has started. Its network has the roster, and knows all final changes.
+	// Header is the last one before the roster, and zero for the first roster.
+	Header protocol.SignedHeader
+	// Configuration is that of Header. Its network has the roster, and knows all final changes.
 	Configuration *protocol.Configuration
 	// IsRetired says that a later roster has started without the operator.
 	IsRetired bool
@@ -124,21 +126,22 @@ func (h History) FindMembership(identityKey protocol.PublicKey) (membership Memb
 	}
 	var own *protocol.Network
 	for changeCount := range len(changes) + 1 {
-		view := network
+		var header protocol.SignedHeader
 		if changeCount > 0 {
-			view = network.ForRound(changes[changeCount-1].GetFirstLabel())
+			header = changes[changeCount-1].Header
 		}
+		view := network.ForRound(header.Round + 1)
 		index, isMember := view.FindOperator(identityKey)
 		if isMember && own == nil {
 			membership.PermanentIndex = 100*changeCount + index
 		}
 		if membership.IsRetired = !isMember; isMember {
-			own = view
+			own, membership.Header = view, header
 		}
 	}
 	if own == nil {
 		return Membership{}, false, nil
 	}
-	membership.Configuration, err = protocol.RestoreConfiguration(own, h.Configuration.Amendments(own.GetFirstLabel()-1))
+	membership.Configuration, err = protocol.RestoreConfiguration(own, h.Configuration.Amendments(membership.Header.Round))
 	return membership, true, err
 }

@@ -50,6 +50,16 @@ func TestRotationSeeds(t *testing.T) {
 	})
 }
 
+func TestRosterSeeds(t *testing.T) {
+	const majoritySeedCount, supermajoritySeedCount = 30, 3
+	t.Run("majority", func(t *testing.T) {
+		runSeeds(t, majoritySeedCount, simulator.Majority, simulator.RunRosterSeed)
+	})
+	t.Run("supermajority", func(t *testing.T) {
+		runSeeds(t, supermajoritySeedCount, simulator.Supermajority, simulator.RunRosterSeed)
+	})
+}
+
 func TestLiarsAtAnyTiming(t *testing.T) {
 	runSeeds(t, anyTimingSeedCount, simulator.Supermajority, simulator.RunSeedAtAnyTiming)
 }

@@ -44,6 +44,7 @@ type checker struct {
 	accused          machine.OperatorSet
 	hasForkEvidence  bool
 	marginCheckCount int
+	lastSignedRound  uint64 // Only with a roster change.
 }
 
 type signerSlot struct {

@@ -176,7 +176,7 @@ func (p *process) downloadRounds(headers []protocol.SignedHeader) {
 		p.publishRounds(headers)
 	case p.hasResourceModel:
 		p.fetchOutputs(headers, p.listCatchUpSources(last.Round), minCatchUpRate)
-	case slices.ContainsFunc(p.nodes, isSource):
+	case slices.ContainsFunc(p.nodes, isSource) || last.Round < p.network.GetFirstLabel() && p.change.canBackfill(last.Round):
 		p.publishRounds(headers)
 	default:
 		p.replica.HandleResult(publish.RoundsPublished{Round: last.Round, Err: errNoSource})
@@ -184,6 +184,9 @@ func (p *process) downloadRounds(headers []protocol.SignedHeader) {
 }
 
 func (p *process) publishRounds(headers []protocol.SignedHeader) {
+	if round := headers[0].Round; round < p.network.GetFirstLabel() && p.getPublishedRound() < round {
+		p.disk.headers = slices.Clone(p.checker.headers[:round-1]) // The archive fetches the rounds before.
+	}
 	for _, header := range headers {
 		if header.Round > p.getPublishedRound() {
 			p.checker.observePublication(p.node, header)

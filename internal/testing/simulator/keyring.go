@@ -28,36 +28,50 @@ func setKeyEpochs(network *protocol.Network) {
 }
 
 func (p *process) runRotationJob(spec rotation.Job) {
+	keys, isSetKeys := spec.(rotation.SetKeys)
+	if !isSetKeys {
+		p.runAttemptJob(spec, p.scheduleStep, p.replica.HandleResult, func(keyID protocol.Hash, stored share) {
+			p.disk.shares[keyID] = stored
+			p.reportShares()
+		})
+		return
+	}
+	delay, isFirst := p.drawJobDuration(), p.keys.Schedule == nil
+	p.keys = keys
+	maps.DeleteFunc(p.disk.shares,
+		func(keyID protocol.Hash, s share) bool { return !keys.NeedsShare(keyID, s.expiryRound) })
+	if isFirst {
+		p.scheduleStep(delay, p.reportShares)
+	}
+}
+
+// runAttemptJob models the dealer of n. It calls deliver and storeShare in a step of scheduleStep.
+func (n *node) runAttemptJob(
+	spec rotation.Job, scheduleStep func(time.Duration, func()), deliver func(machine.Result), storeShare func(protocol.Hash, share),
+) {
 	// Each result depends on the one before, so their order needs no queue.
-	delay, outcome := p.drawJobDuration(), rotation.AttemptResult{}
+	delay, outcome := n.drawJobDuration(), rotation.AttemptResult{}
+	scheduleResult := func(result machine.Result) { scheduleStep(delay, func() { deliver(result) }) }
 	switch spec := spec.(type) {
 	case rotation.CreateShareKey:
 		outcome.ExpiryRound = spec.ExpiryRound
-		p.scheduleResult(delay, rotation.ShareKeyCreated{AttemptResult: outcome, PublicKey: p.newHash()})
+		scheduleResult(rotation.ShareKeyCreated{AttemptResult: outcome, PublicKey: n.newHash()})
 	case rotation.CreateDealing:
 		outcome.ExpiryRound = spec.ExpiryRound
-		dealing := dkg.Dealing{Commitments: [][][32]byte{{p.newHash()}}, EncryptedShares: [][]byte{{0}}}
-		if p.usesRotationTactic(dealInvalidShare) {
-			dealing.EncryptedShares[0][0] = byte(p.coalition.rotationVictim)
+		dealing := dkg.Dealing{Commitments: [][][32]byte{{n.newHash()}}, EncryptedShares: [][]byte{{0}}}
+		if n.usesRotationTactic(dealInvalidShare) {
+			dealing.EncryptedShares[0][0] = byte(n.coalition.rotationVictim)
 		}
-		p.scheduleResult(delay, rotation.DealingCreated{AttemptResult: outcome, Dealing: dealing})
+		scheduleResult(rotation.DealingCreated{AttemptResult: outcome, Dealing: dealing})
 	case rotation.StoreShare:
-		p.scheduleStep(delay, func() { p.storeShare(spec) })
+		scheduleStep(delay, func() { deliver(n.combineDealings(spec, storeShare)) })
 	case rotation.CheckDispute:
 		outcome.ExpiryRound = spec.ExpiryRound
 		culprit := spec.Accuser
 		if isInvalidFor(spec.Dealing, spec.Accuser) {
 			culprit = spec.Dispute.Dealer
 		}
-		p.scheduleResult(delay, rotation.DisputeChecked{AttemptResult: outcome, Culprit: culprit})
-	case rotation.SetKeys:
-		isFirst := p.keys.Schedule == nil
-		p.keys = spec
-		maps.DeleteFunc(p.disk.shares,
-			func(keyID protocol.Hash, s share) bool { return !spec.NeedsShare(keyID, s.expiryRound) })
-		if isFirst {
-			p.scheduleStep(delay, p.reportShares)
-		}
+		scheduleResult(rotation.DisputeChecked{AttemptResult: outcome, Culprit: culprit})
 	}
 }
 
@@ -65,23 +79,22 @@ func isInvalidFor(dealing dkg.Dealing, recipient int) bool {
 	return int(dealing.EncryptedShares[0][0]) == recipient
 }
 
-func (p *process) storeShare(spec rotation.StoreShare) {
+func (n *node) combineDealings(spec rotation.StoreShare, storeShare func(protocol.Hash, share)) rotation.ShareStored {
 	result := rotation.ShareStored{AttemptResult: rotation.AttemptResult{ExpiryRound: spec.ExpiryRound}}
 	if offset := slices.IndexFunc(spec.Dealings,
-		func(d dkg.Dealing) bool { return isInvalidFor(d, p.index) }); offset >= 0 {
+		func(d dkg.Dealing) bool { return isInvalidFor(d, n.index) }); offset >= 0 {
 		result.Dispute = &rotation.Dispute{Dealer: offset + 1}
-	} else if p.usesRotationTactic(disputeValidShare) {
-		result.Dispute = &rotation.Dispute{Dealer: p.coalition.rotationVictim}
+	} else if n.usesRotationTactic(disputeValidShare) {
+		result.Dispute = &rotation.Dispute{Dealer: n.coalition.rotationVictim}
 	} else {
 		key := protocol.JointKey{Commitments: make([][]protocol.Point, 1)}
 		for _, dealing := range spec.Dealings {
 			key.Commitments[0] = append(key.Commitments[0], dealing.Commitments[0][0])
 		}
-		result.KeyID = key.ComputeID(p.network.ID)
-		p.disk.shares[result.KeyID] = share{spec.ExpiryRound, key}
-		p.reportShares()
+		result.KeyID = key.ComputeID(n.network.ID)
+		storeShare(result.KeyID, share{spec.ExpiryRound, key})
 	}
-	p.replica.HandleResult(result)
+	return result
 }
 
 func (p *process) reportShares() {
@@ -123,6 +136,10 @@ func (c *checker) checkHeaderKeys(header protocol.Header) {
 	}
 	if header.IsKeyLost && !c.isKeyLossAllowed {
 		c.failf("round %d gives up its key, although no honest administrator has accepted that", header.Round)
+	}
+	if !header.NextRosterID.IsZero() {
+		c.change.checkNextShares(header.NextKeyID)
+		return
 	}
 	for _, n := range c.listNodes(c.getHonest() &^ c.rolledBack) {
 		if _, isHeld := n.disk.shares[header.NextKeyID]; !isHeld && !header.NextKeyID.IsZero() {

@@ -53,6 +53,7 @@ type node struct {
 	slowdown       time.Duration // A factor on the duration of jobs and uploads, without the resource model.
 	catchUpDelay   time.Duration // How long the download of a missed round stalls.
 	pauseCount     int
+	hasLeft        bool // Its operator runs in the next roster.
 }
 
 func newNode(w *world, index int) *node {
@@ -90,11 +91,19 @@ type process struct {
 }
 
 func (n *node) start() {
+	keys := machine.Keys(n.getKeys(n.index))
+	if n.hasLeft {
+		return
+	} else if n.change != nil {
+		if keys = (rosterKeys{keys, n}); n.world == n.change.next {
+			n.change.prepareStore(n)
+		}
+	}
 	p := &process{node: n, startedAt: n.now, lanes: map[uint64]*intake.Lane{}, linkState: newLinkState(), mixerState: newMixerState()}
 	p.replica = replica.New(replica.Config{
 		Self:       n.index,
 		Network:    n.network,
-		Keys:       n.getKeys(n.index),
+		Keys:       keys,
 		IsDataLost: n.disk.isLost,
 		Host:       n.host,
 		Nonce:      n.random.Uint64(),

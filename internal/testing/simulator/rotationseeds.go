@@ -56,6 +56,10 @@ func (c *coalition) rewriteRotationMessage(sender int, recipient *node, message 
 		} else if isState && c.rotationTactic == claimLostShares && c.drawBool(50) {
 			return rotation.Shortage{LostShares: []protocol.Hash{state.Parent}}
 		}
+	case rotation.RosterApproval:
+		if c.rotationTactic == withholdApproval && !recipient.isMalicious() {
+			return nil
+		}
 	case replica.Approvals:
 		// A member's own seal still offers the key, so an honest operator can find it adopted.
 		if c.rotationTactic == withholdApproval && message.Amendment.IsKeyAmendment() && !recipient.isMalicious() {
@@ -87,12 +91,7 @@ func (w *world) runRotation(model faultModel, coverage Coverage) {
 	setKeyEpochs(w.network)
 	w.network.MinRoundSize = drawItem(w, 1, 2, 3, 8)
 	w.configureFaults(model)
-	targets, drawn := w.faults.targets, w.coalition.strategy
-	// These tactics stall an honest operator's rounds for longer than an attempt, and belong to the boundary.
-	w.coalition.leaderTactics, w.coalition.closingTactics = nil, closingTactics{}
-	w.coalition.rotationTactic = rotationTactic(w.random.IntN(int(rotationTacticCount)))
-	w.coalition.rotationVictim = drawItem(w, w.listNodes(w.getHonest())...).index
-	w.logf("malicious %09b, timely %09b, %+v", w.coalition.members, w.timely, w.coalition.strategy)
+	targets, resumeFaults := w.faults.targets, w.disturbRotation()
 	w.startNodes()
 	const lastFaultRound = 7 // The first attempt expires with round 5.
 	w.faults.scheduleFaults(w.random.IntN(12), lastFaultRound)
@@ -109,12 +108,8 @@ func (w *world) runRotation(model faultModel, coverage Coverage) {
 	firstLabel := w.waitForNextKey(4 * rotation.AttemptRoundCount)
 
 	w.runUntil(w.getCutoff(firstLabel-3), nil)
-	w.faults.targets, w.coalition.strategy = targets, drawn
-	w.scheduleSubmissions(1 + w.random.IntN(28))
-	if w.coalition.members != 0 {
-		w.coalition.schedulePrivateBatches()
-	}
-	w.faults.scheduleFaults(w.random.IntN(12), lastLabel)
+	resumeFaults()
+	w.scheduleBoundaryLoad()
 	lastRound := w.getOpenRound() + lastLabel
 	w.runUntil(w.getCutoff(lastRound), nil)
 	w.waitForPublication(w.timely, lastRound)
@@ -126,8 +121,33 @@ func (w *world) runRotation(model faultModel, coverage Coverage) {
 			coverage["receipts at a boundary"]++
 		}
 	}
+	w.replaceLostShares(firstLabel, coverage)
+}
+
+// disturbRotation replaces the drawn strategy by one against key generation. resume restores that and the fault targets.
+func (w *world) disturbRotation() (resume func()) {
+	targets, drawn := w.faults.targets, w.coalition.strategy
+	// These tactics stall an honest operator's rounds for longer than an attempt, and belong to the boundary.
+	w.coalition.leaderTactics, w.coalition.closingTactics = nil, closingTactics{}
+	w.coalition.rotationTactic = rotationTactic(w.random.IntN(int(rotationTacticCount)))
+	w.coalition.rotationVictim = drawItem(w, w.listNodes(w.getHonest())...).index
+	w.logf("malicious %09b, timely %09b, %+v", w.coalition.members, w.timely, w.coalition.strategy)
+	return func() { w.faults.targets, w.coalition.strategy = targets, drawn }
+}
+
+// scheduleBoundaryLoad schedules submissions and faults for the next rounds.
+func (w *world) scheduleBoundaryLoad() {
+	w.scheduleSubmissions(1 + w.random.IntN(28))
+	if w.coalition.members != 0 {
+		w.coalition.schedulePrivateBatches()
+	}
+	w.faults.scheduleFaults(w.random.IntN(12), lastLabel)
+}
+
+// replaceLostShares waits for another key, if an honest operator lacks its share of the key of label.
+func (w *world) replaceLostShares(label uint64, coverage Coverage) {
 	for _, n := range w.listNodes(w.getHonest()) {
-		if _, isHeld := n.disk.shares[w.checker.headers[firstLabel-1].KeyID]; !isHeld && w.err == nil {
+		if _, isHeld := n.disk.shares[w.checker.headers[label-1].KeyID]; !isHeld && w.err == nil {
 			coverage["lost shares"]++
 			w.coalition.strategy = strategy{}
 			w.waitForNextKey(4 * rotation.AttemptRoundCount)

@@ -41,7 +41,7 @@ func (f Finding) GetScore() float64 {
 // Search starts from a drawn plan or, if there are any, from one of starts. It keeps each of
 // stepCount variations that is not better, and returns the last one that it has kept.
 func (family Family) Search(seed uint64, stepCount int, starts []Plan) Finding {
-	p := planner{&world{random: rand.New(rand.NewPCG(seed, 1)), nodes: newWorld(seed).nodes}, Plan{Family: family.Name, Seed: seed, RoundCount: 1}}
+	p := planner{&world{eventLoop: new(eventLoop), random: rand.New(rand.NewPCG(seed, 1)), nodes: newWorld(seed).nodes}, Plan{Family: family.Name, Seed: seed, RoundCount: 1}}
 	if family.draw(&p); len(starts) > 0 {
 		p.Plan = starts[seed%uint64(len(starts))]
 	}

@@ -162,14 +162,24 @@ func (w *world) checkHalted(operators machine.OperatorSet) {
 	}
 }
 
-func (w *world) configureFaults(model faultModel) {
-	maxDelay := drawItem(w, 10*time.Millisecond, 50*time.Millisecond, maxTimelyDelay)
-	all := w.getAllOperators()
-	minority := w.drawOperators(all, maxFaultCount)
+// configureFaults returns the operators that may lie or lose their disks.
+func (w *world) configureFaults(model faultModel) (minority machine.OperatorSet) {
+	maxDelay := w.drawMaxDelay()
+	minority = w.drawOperators(w.getAllOperators(), maxFaultCount)
 	if w.drawBool(50) {
 		// Consecutive operators lead consecutive views.
 		minority = (1<<maxFaultCount - 1) << w.random.IntN(w.network.Quorum()+1)
 	}
+	w.configureMinority(model, minority, maxDelay)
+	return minority
+}
+
+func (w *world) drawMaxDelay() time.Duration {
+	return drawItem(w, 10*time.Millisecond, 50*time.Millisecond, maxTimelyDelay)
+}
+
+func (w *world) configureMinority(model faultModel, minority machine.OperatorSet, maxDelay time.Duration) {
+	all := w.getAllOperators()
 	w.faults.stepPercent = drawItem(w, 0, 2, 10)
 	switch model {
 	case crashFaults:

@@ -51,12 +51,21 @@ type event struct {
 	message machine.Message
 }
 
-// world is one simulation run.
+// eventLoop is the virtual time of one simulation run, and its outcome.
+type eventLoop struct {
+	now       time.Duration // Since genesis.
+	wheel     [wheelSize][]event
+	hashCount uint64
+	checksum  uint32 // Of all writes and their times.
+	err       error  // The first violation.
+}
+
+// world is one roster in a simulation run.
 type world struct {
+	*eventLoop
 	random  *rand.Rand
 	network *protocol.Network
-	now     time.Duration // Since genesis.
-	wheel   [wheelSize][]event
+	change  *rosterChange // Nil unless the run has a second roster.
 
 	nodes []*node // In roster order.
 	links [maxOperatorCount + 1][maxOperatorCount + 1]link
@@ -93,15 +102,13 @@ type world struct {
 	// usesCodec passes every message through the wire encoding.
 	usesCodec    bool
 	printsEvents bool
-	hashCount    uint64
-	checksum     uint32 // Of all writes and their times.
-	err          error  // The first violation.
 }
 
 func newWorld(seed uint64) *world { return newRosterWorld(Majority, seed) }
 
 func newRosterWorld(roster Roster, seed uint64) *world {
 	w := &world{
+		eventLoop: new(eventLoop),
 		random:    rand.New(rand.NewPCG(seed, 0)),
 		network:   machinetest.NewNetwork(roster.OperatorCount),
 		batches:   map[protocol.Hash]*batch{},
