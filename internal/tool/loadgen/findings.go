@@ -55,6 +55,8 @@ type findings struct {
 	// LookupLatencies covers the lookups with a verified proof, and UnprovedLookupLatencies all others.
 	LookupLatencies         histogram `json:"lookup_latencies,omitempty"`
 	UnprovedLookupLatencies histogram `json:"unproved_lookup_latencies,omitempty"`
+	// RoundLookupLatencies is the part of LookupLatencies with LookupRecord.IsDuringRound.
+	RoundLookupLatencies histogram `json:"round_lookup_latencies,omitempty"`
 	// UnconfirmedCounts has, by label, the receipts in no recorded round, if one of their two rounds is not recorded.
 	UnconfirmedCounts map[uint64]int `json:"unconfirmed_counts,omitempty"`
 	// Violations are those that concern the generator's own submissions.
@@ -94,6 +96,7 @@ func (f *findings) addFindings(added findings) {
 	addCounts(&f.FailureLatencies, added.FailureLatencies)
 	addCounts(&f.LookupOutcomes, added.LookupOutcomes)
 	addCounts(&f.LookupLatencies, added.LookupLatencies)
+	addCounts(&f.RoundLookupLatencies, added.RoundLookupLatencies)
 	addCounts(&f.UnprovedLookupLatencies, added.UnprovedLookupLatencies)
 	addCounts(&f.UnconfirmedCounts, added.UnconfirmedCounts)
 	for label, addedLatencies := range added.LatenciesByLabel {

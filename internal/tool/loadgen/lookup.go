@@ -1,10 +1,14 @@
 package loadgen
 
 import (
+	"bufio"
 	"cmp"
 	"context"
 	cryptorand "crypto/rand"
 	"errors"
+	"fmt"
+	"io"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -14,6 +18,7 @@ import (
 
 	"petrel.example/petrel/client"
 	"petrel.example/petrel/client/wire"
+	"petrel.example/petrel/internal/roundrecord"
 	"petrel.example/petrel/protocol"
 )
 
@@ -29,11 +34,13 @@ const (
 
 // LookupRecord is one lookup at one operator.
 type LookupRecord struct {
-	Entry       int                   `json:"entry"`
-	ID          protocol.SubmissionID `json:"id"`
-	HasReceipt  bool                  `json:"has_receipt"` // Otherwise the ID is random.
-	ScheduledAt time.Time             `json:"scheduled_at"`
-	CompletedAt time.Time             `json:"completed_at"`
+	Entry      int                   `json:"entry"`
+	ID         protocol.SubmissionID `json:"id"`
+	HasReceipt bool                  `json:"has_receipt"` // Or it is a published input. Otherwise the ID is random.
+	// IsDuringRound says that a loaded round was between its cutoff and its publication at ScheduledAt.
+	IsDuringRound bool      `json:"during_round,omitempty"`
+	ScheduledAt   time.Time `json:"scheduled_at"`
+	CompletedAt   time.Time `json:"completed_at"`
 	// Outcome is a wire.SubmissionStatus, OutcomeInvalid, OutcomeNoResponse or the code of a refusal.
 	Outcome string `json:"outcome"`
 }
@@ -46,6 +53,9 @@ func (f *findings) addLookup(lookup LookupRecord) {
 		latencies = &f.LookupLatencies
 	}
 	latencies.addSample(lookup.CompletedAt.Sub(lookup.ScheduledAt))
+	if lookup.IsDuringRound && latencies == &f.LookupLatencies {
+		f.RoundLookupLatencies.addSample(lookup.CompletedAt.Sub(lookup.ScheduledAt))
+	}
 	switch {
 	case lookup.Outcome == OutcomeInvalid:
 		f.Violations.addViolation("P1", "operator %d gave an invalid response to a lookup of %s", lookup.Entry, lookup.ID)
@@ -120,6 +130,14 @@ func (g *generator) sendLookups(ctx, scheduleContext context.Context) {
 	if latest, err := g.clients[0].GetLatestRound(scheduleContext); err == nil {
 		g.notePublication(latest.Round)
 	}
+	var sampling sync.WaitGroup
+	defer sampling.Wait()
+	sampling.Go(func() {
+		if err := g.sampleEarlierRound(scheduleContext); err != nil && scheduleContext.Err() == nil {
+			g.printProgress("Lookups have no IDs of a round before round %d: %v.", g.FirstRound, err)
+		}
+	})
+	lastRound := g.FirstRound + uint64(g.RoundCount) - 1
 	for random, scheduledAt := rand.New(rand.NewPCG(g.Seed, 1)), time.Now(); ; {
 		interval := min(random.ExpFloat64()/g.Workload.LookupRate, (24 * time.Hour).Seconds())
 		scheduledAt = scheduledAt.Add(time.Duration(interval * float64(time.Second)))
@@ -127,12 +145,47 @@ func (g *generator) sendLookups(ctx, scheduleContext context.Context) {
 			return
 		}
 		record := LookupRecord{Entry: int(g.Workload.drawEntry(g.Network, random)), ScheduledAt: scheduledAt.Round(0)}
-		record.ID, record.HasReceipt = g.lookupTargets.drawID(random, g.publishedRound.Load())
+		publishedRound, closedRound := g.publishedRound.Load(), min(g.Network.OpenRound(scheduledAt)-1, lastRound)
+		record.ID, record.HasReceipt = g.lookupTargets.drawID(random, publishedRound)
+		record.IsDuringRound = closedRound >= g.FirstRound && closedRound > publishedRound
 		lookups.Go(func() error {
 			g.sendLookup(ctx, record)
 			return nil
 		})
 	}
+}
+
+// sampleEarlierRound adds to the targets the inputs of the last round before FirstRound that has
+// any, so that lookups have proofs from a real round during the first loaded one.
+func (g *generator) sampleEarlierRound(ctx context.Context) error {
+	for number := g.FirstRound - 1; number > 0 && number+sampledLabelCount >= g.FirstRound; number-- {
+		round, err := g.clients[0].WaitForRound(ctx, number)
+		if err != nil {
+			return err
+		}
+		if g.notePublication(number); round.InputCount == 0 {
+			continue
+		}
+		file, err := g.downloadList(ctx, newInputList(round.Header), &listProgress{report: func() {}})
+		if err != nil {
+			return err
+		}
+		defer file.Close()
+		reader, encoded := bufio.NewReader(io.NewSectionReader(file, 0, math.MaxInt64)), make([]byte, protocol.SubmissionIDSize)
+		for range round.InputCount {
+			if _, err := io.ReadFull(reader, encoded); err != nil {
+				return err
+			}
+			g.lookupTargets.addID(roundrecord.DecodeID(encoded))
+		}
+		g.printProgress("Lookups now ask for the %d inputs of round %d.", round.InputCount, number)
+		break
+	}
+	return nil
+}
+
+func newInputList(header protocol.Header) publishedList {
+	return publishedList{fmt.Sprintf("/v1/rounds/%d/inputs", header.Round), protocol.SubmissionIDSize, header.InputCount, header.InputRoot}
 }
 
 func (g *generator) sendLookup(ctx context.Context, record LookupRecord) {

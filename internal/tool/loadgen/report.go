@@ -29,6 +29,8 @@ type LookupReport struct {
 	// ProofLatency covers the lookups with a verified proof, and OtherLatency all others.
 	ProofLatency Latency `json:"proof_latency"`
 	OtherLatency Latency `json:"other_latency"`
+	// RoundProofLatency is the part of ProofLatency between the cutoff and the publication of a loaded round.
+	RoundProofLatency Latency `json:"round_proof_latency"`
 }
 
 // RoundReport describes one round.
@@ -58,7 +60,7 @@ func (c *checker) buildReport() Report {
 	}
 	if len(c.LookupOutcomes) > 0 {
 		report.Lookups = &LookupReport{c.LookupOutcomes, c.LookupLatencies.summarizeLatency(),
-			c.UnprovedLookupLatencies.summarizeLatency()}
+			c.UnprovedLookupLatencies.summarizeLatency(), c.RoundLookupLatencies.summarizeLatency()}
 	}
 	for _, round := range c.rounds {
 		delays := c.listPublicationDelays(round)
