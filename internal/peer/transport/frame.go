@@ -5,25 +5,21 @@ import (
 	"encoding/binary"
 	"fmt"
 	"io"
-	"iter"
-	"slices"
 )
 
 // MaxFrameSize is the largest frame in bytes, on either stream.
 const MaxFrameSize = 16 << 20
 
-// writeFrames writes each frame after its length as a big-endian uint32, and flushes.
-func writeFrames(writer *bufio.Writer, frames iter.Seq[[]byte]) error {
-	for frame := range frames {
-		// A bufio.Writer keeps its first error, and Flush returns it.
-		writer.Write(binary.BigEndian.AppendUint32(writer.AvailableBuffer(), uint32(len(frame))))
-		writer.Write(frame)
-	}
-	return writer.Flush()
+// bufferFrame writes frame after its length as a big-endian uint32. A bufio.Writer
+// keeps its first error, and Flush returns it.
+func bufferFrame(writer *bufio.Writer, frame []byte) {
+	writer.Write(binary.BigEndian.AppendUint32(writer.AvailableBuffer(), uint32(len(frame))))
+	writer.Write(frame)
 }
 
 func writeFrame(writer *bufio.Writer, frame []byte) error {
-	return writeFrames(writer, slices.Values([][]byte{frame}))
+	bufferFrame(writer, frame)
+	return writer.Flush()
 }
 
 // readFrame reads one frame. It checks the length against limit before it allocates.

@@ -122,7 +122,7 @@ func (t *Transport) sendStream(p *peer, stream Stream, connection *tls.Conn) err
 		s.limitUnsentBytes()
 		s.carriesBatches.Store(true)
 	}
-	return t.exchangeFrames(p, connection, p.queues[stream], 0, nil)
+	return t.exchangeFrames(p, stream, connection, p.queues[stream], 0, nil)
 }
 
 // receiveStream answers the hello on an accepted connection and then delivers
@@ -156,7 +156,7 @@ func (t *Transport) receiveStream(p *peer, instance instanceID, stream Stream, c
 	case <-time.After(idleTimeout):
 		return errors.New("the replaced stream is still delivering a frame")
 	}
-	return t.exchangeFrames(p, connection, newFrameQueue(0), MaxFrameSize, func(frame []byte) {
+	return t.exchangeFrames(p, stream, connection, newFrameQueue(0), MaxFrameSize, func(frame []byte) {
 		if stream == Data {
 			t.receivedBatchSize.Add(int64(len(frame)))
 		}
@@ -166,13 +166,19 @@ func (t *Transport) receiveStream(p *peer, instance instanceID, stream Stream, c
 
 // exchangeFrames writes the frames of queue and keepalives, and passes incoming
 // frames of up to readLimit bytes to deliver. It returns the first error.
-func (t *Transport) exchangeFrames(p *peer, connection *tls.Conn, queue *frameQueue, readLimit uint32, deliver func([]byte)) error {
+func (t *Transport) exchangeFrames(
+	p *peer, stream Stream, connection *tls.Conn, queue *frameQueue, readLimit uint32, deliver func([]byte),
+) error {
 	connection.SetDeadline(time.Time{})
 	tasks, ctx := errgroup.WithContext(t.context)
+	read, buffer := func(reader *bufio.Reader, limit uint32) ([]byte, error) { return readFrame(reader, limit) }, bufferFrame
+	if stream == Control {
+		read, buffer = newHistoryReader(ctx).readFrame, newHistoryWriter().bufferFrame
+	}
 	tasks.Go(func() error {
 		reader := bufio.NewReader(streamReader{connection, p})
 		for {
-			frame, err := readFrame(reader, readLimit)
+			frame, err := read(reader, readLimit)
 			if err != nil {
 				return err
 			}
@@ -188,19 +194,25 @@ func (t *Transport) exchangeFrames(p *peer, connection *tls.Conn, queue *frameQu
 			return p.replies.admitFrames(ctx, link.Flow{Scheduler: t.scheduler, Peer: p.index, Class: link.Spare}, replies)
 		})
 	}
-	tasks.Go(func() error { return writeStream(ctx, connection, flow, queue, replies) })
+	tasks.Go(func() error { return writeStream(ctx, connection, flow, queue, buffer, replies) })
 	<-ctx.Done()
 	connection.NetConn().Close()
 	return tasks.Wait()
 }
 
 // writeStream writes keepalives, the frames of queue as flow admits them, and admittedFrames, until it fails.
-func writeStream(ctx context.Context, connection *tls.Conn, flow link.Flow, queue *frameQueue, admittedFrames <-chan []byte) (err error) {
+func writeStream(
+	ctx context.Context, connection *tls.Conn, flow link.Flow, queue *frameQueue, buffer func(*bufio.Writer, []byte),
+	admittedFrames <-chan []byte,
+) (err error) {
 	scheduled, direct := bufio.NewWriterSize(flow.NewWriter(ctx, connection), streamBufferSize), bufio.NewWriter(connection)
 	for keepalive, bbrRestart := time.Tick(keepaliveInterval), time.Tick(bbrRestartInterval); err == nil; {
 		select {
 		case <-queue.ready:
-			err = writeFrames(scheduled, queue.drainFrames)
+			for frame := range queue.drainFrames {
+				buffer(scheduled, frame)
+			}
+			err = scheduled.Flush()
 		case frame := <-admittedFrames:
 			err = writeFrame(direct, frame)
 		case <-bbrRestart:

@@ -82,7 +82,7 @@ type Config struct {
 	// public addresses, and the loopback, link-local or private ones if the peer's roster address is of that kind.
 	// If that is a host name, this operator's roster address must be of that kind too.
 	EndpointRanges []netip.Prefix
-	// Receive is called with each frame, which it may keep. Calls for one sender
+	// Receive is called with each frame, which it may keep but not modify. Calls for one sender
 	// and stream are sequential, and blocking slows only that stream. It must
 	// return for Close to return.
 	Receive func(sender int, stream Stream, frame []byte)
