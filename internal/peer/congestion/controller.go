@@ -125,7 +125,9 @@ func (c *Controller) updateIncomingRates(measurement Measurement) {
 	c.receivedBatchRate = updateAverageRate(c.receivedBatchRate, float64(measurement.ReceivedBatchSize))
 	c.receivedRate = updateAverageRate(c.receivedRate, float64(measurement.ReceivedSize))
 	c.peakReceivedRate = max(c.receivedRate, peakDecay*c.peakReceivedRate)
-	c.rates.IncomingDelay = findSharedValue(c, measurement, measurement.Delays, func(d Delay) time.Duration { return d.Incoming })
+	incoming := pathState{delay: findSharedValue(c, measurement, measurement.Delays, func(d Delay) time.Duration { return d.Incoming })}
+	incoming.discountSteal(c.steal.average)
+	c.rates.IncomingDelay = incoming.delay
 }
 
 func (c *Controller) updateTotalRate(now time.Time, measurement Measurement, demand Demand, own pathState) {

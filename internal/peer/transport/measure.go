@@ -35,7 +35,20 @@ type clockReply struct {
 type linkMeter struct {
 	trafficSize, receivedSize uint64
 	activeAt, idleReadingAt   time.Time
-	stolenTime                time.Duration
+	// stolenTime is the last reading, and stolenSampleCount the measurements since.
+	stolenTime, meanStolenTime time.Duration
+	stolenSampleCount          int
+}
+
+// measureStolenTime returns the stolen time of one measurement. A reading costs as much as the
+// rest of an idle one, so without isReadingDue it repeats the mean between the last two.
+func (m *linkMeter) measureStolenTime(isReadingDue bool) time.Duration {
+	if m.stolenSampleCount++; isReadingDue {
+		stolenTime := machineusage.MeasureStolenTime()
+		m.meanStolenTime = (stolenTime - cmp.Or(m.stolenTime, stolenTime)) / time.Duration(m.stolenSampleCount)
+		m.stolenTime, m.stolenSampleCount = stolenTime, 0
+	}
+	return m.meanStolenTime
 }
 
 func (t *Transport) measureLink() (measurement congestion.Measurement) {
@@ -84,13 +97,12 @@ func (t *Transport) measureLink() (measurement congestion.Measurement) {
 		t.meter.activeAt = time.Now()
 	}
 	t.meter.trafficSize = trafficSize
-	stolenTime := machineusage.MeasureStolenTime()
-	measurement.StolenTime, t.meter.stolenTime = stolenTime-cmp.Or(t.meter.stolenTime, stolenTime), stolenTime
 	isIdleReadingDue := time.Since(t.meter.idleReadingAt) >= idleClockInterval
 	if isIdleReadingDue {
 		t.meter.idleReadingAt = time.Now()
 	}
 	isReadingDue := isIdleReadingDue || time.Since(t.meter.activeAt) < activeDuration
+	measurement.StolenTime = t.meter.measureStolenTime(isReadingDue)
 	for _, p := range t.peers {
 		// A worker has no stream, so only a reading shows that a peer is back.
 		if isReadingDue && p.getStatus().IsConnected || isIdleReadingDue && t.isWorker() {
