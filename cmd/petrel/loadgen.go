@@ -213,6 +213,9 @@ func printLoadReport(command *cobra.Command, report loadgen.Report) error {
 	if lookups := report.Lookups; lookups != nil {
 		fmt.Fprintf(output, "Lookups: %d%s\n", lookups.ProofLatency.Count+lookups.OtherLatency.Count, formatOutcomes(lookups.Outcomes))
 		fmt.Fprintln(output, "Time to a proof:", formatLatency(lookups.ProofLatency))
+		if during := lookups.RoundProofLatency; during.Count > 0 {
+			fmt.Fprintf(output, "Time to the %d proofs during a round: %s\n", during.Count, formatLatency(during))
+		}
 		if lookups.OtherLatency.Count > 0 {
 			fmt.Fprintln(output, "Time to any other outcome of a lookup:", formatLatency(lookups.OtherLatency))
 		}

@@ -70,6 +70,17 @@ func TestLookupsAndSummariesOfTwoGenerators(t *testing.T) {
 	if publishedCount == 0 || expiredCount == 0 || report.Lookups.ProofLatency.Count != publishedCount+expiredCount {
 		t.Errorf("lookups %+v, expected proofs of both kinds", report.Lookups)
 	}
+
+	if count := report.Lookups.RoundProofLatency.Count; count == 0 || count >= report.Lookups.ProofLatency.Count {
+		t.Errorf("lookups %+v, expected some but not all proofs during the round", report.Lookups)
+	}
+
+	// A generator without submissions has published IDs only from the round of the others.
+	output = s.runCommand("", "loadgen KEY --burst-rate 0 --burst-duration 1s --lookup-rate 500 --json").expectExit(0)
+	var later loadgen.Report
+	if err := json.Unmarshal([]byte(output), &later); err != nil || later.Lookups == nil || later.Lookups.Outcomes["published"] == 0 {
+		t.Errorf("report %s and error %v, expected proofs of publication", output, err)
+	}
 }
 
 func TestSingleAttemptsDoNotFailOver(t *testing.T) {

@@ -51,8 +51,7 @@ func (g *generator) recordContents(ctx context.Context, number uint64) error {
 			return err
 		}
 		if inputs == nil {
-			inputs, err = g.downloadList(ctx, publishedList{fmt.Sprintf("/v1/rounds/%d/inputs", number),
-				protocol.SubmissionIDSize, header.InputCount, header.InputRoot}, inputProgress)
+			inputs, err = g.downloadList(ctx, newInputList(header), inputProgress)
 		}
 		if err == nil {
 			outputs, err = g.downloadList(ctx, publishedList{fmt.Sprintf("/v1/rounds/%d/outputs?encoding=binary", number),
