@@ -166,6 +166,10 @@ func formatNotes(status *wire.Status) string {
 	if status.Transcripts != nil && status.Transcripts.BackfillCount > 0 {
 		notes = append(notes, fmt.Sprintf("fetching %d transcripts", status.Transcripts.BackfillCount))
 	}
+	if status.Transcripts != nil && status.Transcripts.MissingCount > status.Transcripts.BackfillCount {
+		unheldCount := status.Transcripts.MissingCount - status.Transcripts.BackfillCount
+		notes = append(notes, fmt.Sprintf("lacks %d transcripts that no peer has", unheldCount))
+	}
 	if status.Key != nil && status.Key.Failure != nil {
 		notes = append(notes, "rotation failed: "+status.Key.Failure.Reason)
 	}

@@ -22,7 +22,7 @@ import (
 // returns errRosterChanged.
 func (o *Operator) runJoining(ctx context.Context) (err error) {
 	directory := o.options.Directory
-	o.logger.Info("this operator is in no roster that it knows, and waits for one",
+	o.logger.Warn("this operator is in no roster that it knows, and waits for one",
 		"network_id", o.network.ID, "identity_key", directory.GetPublicKey())
 	records, err := o.openStore(o.options.Store)
 	if err != nil {

@@ -123,7 +123,7 @@ func New(options Options) (_ *Operator, err error) {
 		return nil, err
 	}
 	if membership.Configuration == nil {
-		return o, nil
+		return o, checkNewcomer(options.Directory)
 	}
 	if o.keys, err = roundrecord.NewKeys(o.network, options.Directory.IdentityKey); err != nil {
 		return nil, err

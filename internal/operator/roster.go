@@ -47,17 +47,29 @@ func LoadConfiguration(directory *operatordir.Directory) (*protocol.Configuratio
 	return history.Configuration.WithNetwork(network.ForRound(firstLabel)), nil
 }
 
-// translateOverrides turns the indexes of overrides, which refer to the network file, into those of network.
+// translateOverrides turns the permanent indexes of overrides into those of the roster of network. So an override
+// follows its operator, and lapses when that leaves.
 func translateOverrides(overrides map[int]string, network *protocol.Network) (map[int]string, error) {
-	translated, listed := map[int]string{}, network.GetFile().Operators
-	for index, address := range overrides {
-		if index > len(listed) {
-			return nil, fmt.Errorf("peer override for operator %d, expected an index from 1 to %d", index, len(listed))
-		} else if current, isMember := network.FindOperator(listed[index-1].IdentityKey); isMember {
-			translated[current] = address
+	translated := map[int]string{}
+	for permanentIndex, address := range overrides {
+		operator, isKnown := rosterchange.FindOperator(network, permanentIndex)
+		if !isKnown {
+			return nil, fmt.Errorf("peer override for operator %d, expected an index from 1 to %d, or 100 more for each roster change",
+				permanentIndex, network.GetFile().OperatorCount())
+		} else if index, isMember := network.FindOperator(operator.IdentityKey); isMember {
+			translated[index] = address
 		}
 	}
 	return translated, nil
+}
+
+// checkNewcomer tells a newcomer from a member that has been given a wrong identity key.
+func checkNewcomer(directory *operatordir.Directory) error {
+	path := directory.GetPath(operatordir.OperatorName)
+	if listed, err := operatordir.ReadOperatorFile(path); err == nil && listed.IdentityKey != directory.GetPublicKey() {
+		return fmt.Errorf("%w: identity key %s, and %s has another", protocol.ErrUnknownOperator, directory.GetPublicKey(), path)
+	}
+	return nil
 }
 
 // listRosterStartWrites is replica.ListRosterStartWrites for records.

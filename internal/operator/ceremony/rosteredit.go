@@ -2,6 +2,7 @@ package ceremony
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -50,5 +51,8 @@ func (e RosterEdit) Apply(present protocol.RosterTerm) (*protocol.Roster, error)
 		roster.Threshold = max(roster.Threshold+1, 2*count/3+1, (count+protocol.CountToleratedMalicious(&present.Roster)+2)/2)
 	}
 	roster.Threshold = cmp.Or(e.Threshold, roster.Threshold)
+	if len(indexes)+len(e.Added) == 0 && roster.Threshold == present.Threshold {
+		return nil, errors.New("the amendment changes no operator, and the threshold stays")
+	}
 	return roster, cmp.Or(roster.Validate(), CheckRoster(roster.Operators))
 }

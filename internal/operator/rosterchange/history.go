@@ -117,6 +117,23 @@ type Membership struct {
 	PermanentIndex int
 }
 
+// permanentIndexStride exceeds protocol.MaxOperatorCount.
+const permanentIndexStride = 100
+
+// FindOperator returns the operator of network that has the positive permanentIndex, or had such an index in a later roster.
+func FindOperator(network *protocol.Network, permanentIndex int) (_ protocol.Operator, isFound bool) {
+	changeCount, index, operators := permanentIndex/permanentIndexStride, permanentIndex%permanentIndexStride, network.GetFile().Operators
+	if changes := network.ListRosterChanges(); changeCount > len(changes) {
+		return protocol.Operator{}, false
+	} else if changeCount > 0 {
+		operators = changes[changeCount-1].Roster.Operators
+	}
+	if index < 1 || index > len(operators) {
+		return protocol.Operator{}, false
+	}
+	return operators[index-1], true
+}
+
 // FindMembership returns that of the operator with identityKey. isFound is false until one of its rosters has started.
 func (h History) FindMembership(identityKey protocol.PublicKey) (membership Membership, isFound bool, err error) {
 	changes := h.ListFinalChanges()
@@ -133,7 +150,7 @@ func (h History) FindMembership(identityKey protocol.PublicKey) (membership Memb
 		view := network.ForRound(header.Round + 1)
 		index, isMember := view.FindOperator(identityKey)
 		if isMember && own == nil {
-			membership.PermanentIndex = 100*changeCount + index
+			membership.PermanentIndex = permanentIndexStride*changeCount + index
 		}
 		if membership.IsRetired = !isMember; isMember {
 			own, membership.Header = view, header

@@ -227,6 +227,10 @@ func TestReplacementsUnderLoadAndFaults(t *testing.T) {
 	faults := []func(){func() { restart(5) }, func() { restart(4, 5) }, func() {
 		c.FindProcess(c.ListWorkers(4)[0]).Kill()
 		c.StartWorkers(c.ListWorkers(4)...)
+	}, func() {
+		c.KillOperators(5)
+		c.RequireSuccess(os.RemoveAll(c.getDataPath(5)))
+		c.RequireSuccess(c.StartCommand(5, c.NewCommand(5)))
 	}}
 	label, rotatedCount := uint64(1), 0
 	rotateKeys := func(totalCount int) {

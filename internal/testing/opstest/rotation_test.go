@@ -11,6 +11,7 @@ import (
 	"petrel.example/petrel/internal/crypto/cryptotest"
 )
 
+// The network has replaced an operator, and so its key, before it hands over.
 func TestHandoverOfRotatingNetwork(t *testing.T) {
 	t.Parallel()
 	start, old := time.Now(), newNetwork(t)
@@ -20,7 +21,14 @@ func TestHandoverOfRotatingNetwork(t *testing.T) {
 	old.generateKey("--round-duration 1s --key-epoch-duration 20s")
 	old.startOperators()
 	setupTime := time.Since(start)
+	old.addOperator("--network network.json")
+	newcomer := old.startCommand("logs/operator-4.log", "petrel operator run --dir operator-4")
+	old.writeFile("amendment.json", old.runCommand("petrel network amend --replace-operator 3=operator-4/operator.json"))
+	old.runCommand("petrel network inspect --dir operator-1 amendment.json")
+	old.adoptAmendment("")
 	old.waitForFileText("the first key has been replaced", "logs/operator-1.log")
+	newcomer.WaitForOutput("state=ready")
+	old.GetProcess(3).Kill()
 	old.submitPayload()
 
 	next := old.createSuccessor("next", 5*time.Second+3*setupTime)
