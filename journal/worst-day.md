@@ -10,3 +10,6 @@ One machine cannot hold nine pools of that size, so this needs R4: 36 machines w
 
 The worst moment is the end of the first shuffler's proof, because all shuffles and proofs are then repeated. No log line comes early enough, so the measured build has one added call
 before a range writes its proof, which runs a command such as `pkill -STOP`. That patch is not committed. Each run is round 1 of a fresh network.
+
+The first cluster showed [a larger problem](ranges-by-speed.md) in its healthy rounds. Its hosts then became so busy that a generator needed two minutes for 15 s of encryption, and we gave it back.
+The second has the same question, and one more: what do ranges by speed gain by themselves, alternately with equal ones?
