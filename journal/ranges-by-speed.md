@@ -51,10 +51,18 @@ A core that often idles is stolen while it wakes, so the plain ratio overstates:
 | Weights belong to a round, and not to the layout | A new layout drops the pads, the cached rows and the weighted sum. |
 | The ID's predicted owner follows the present weights, and each cached chunk names those that it was split with | With a fixed prediction, weights of 1, 3, 3, 3 move 30% of the rows after the cutoff, half of them out of the slow worker, and the sum's corrections exceed its gain. |
 | A change must gain 15% | Each one moves the rows that were predicted before it. |
-| The self-test counts only below 0.7 of the pool's fastest | It shares the cores with intake, most of all on the coordinator's machine. It is the only measure of a slow processor, and of stolen time at a low load. |
+| The self-test counts only on an idle pool, and only below 0.7 of the fastest worker's | It is the only measure of a slow processor, of another program, and of stolen time at a low load. See below for the first condition. |
 | A worker's self-test keeps its nominal size | A smaller test has more overhead for each row, which would shrink a small range further. |
 | A round whose larger ranges would exceed a worker's memory or disk gets the nominal weights | The capacity was promised for those. |
 | A peer that asks with old weights is refused, and resumes | Asking before each round would add a round trip to all of them. |
 | A sender charges a worker more for a batch while earlier ones are unanswered | A backlog there ended in a timeout, which sent the sender's batches to the coordinator. |
 
 Peers can slow one worker's self-test with a flood. That moves at most four fifths of its rows to the others.
+
+## The first version's faults
+
+Its first whole round ran on Zen 3, without AVX-512, where intake kept the machines 60% to 85% busy. It took 138.9 s with eight shuffles.
+
+- **Self-tests beside a burst measured the burst.** The coordinator's machine looked half as fast as the others, and one pool started the round with weights of 106, 255, 255 and 255 on four equal machines. It verified in 59 s, against 29 to 38 s.
+- **The input list was background work** at all but the first shuffler, in 240 steps that each wait for eight threads. Beside a shuffle it took 16.5 s in place of 3 to 5. No stage is signed before it ends, so the schedule
+  excluded that operator, and the later shuffles were repeated. The same wait had held the chain for 4 s in the second round above. The list now has the normal priority everywhere.

@@ -16,9 +16,13 @@ import (
 const (
 	// usageDecay is the weight that earlier usage keeps at each self-test.
 	usageDecay = 0.7
+	// minObservedSeconds keeps a few stolen clock ticks from changing the ranges.
+	minObservedSeconds = 1
 	// selfTestSampleCount is the number of self-tests of which a worker's fastest counts.
 	selfTestSampleCount = 6
-	// minHealthySpeed is the least speed that a self-test shows if it shares the cores with a burst.
+	// maxIdleLoad is the part of its cores that a worker may use if a self-test is to count.
+	maxIdleLoad = 0.15
+	// minHealthySpeed is the least speed that a self-test shows by chance.
 	minHealthySpeed = 0.7
 	minSpeed        = 0.2
 	// minGain is the factor by which new weights must shorten the slowest range. A change moves rows after the cutoff.
@@ -32,17 +36,29 @@ type workerSpeed struct {
 	rowTimes                   []float64
 }
 
-// addSample takes the result of a self-test of the whole pool with rowCount rows.
-func (s *workerSpeed) addSample(sample speedSample, rowCount int) {
-	if len(s.rowTimes) > 0 {
-		busy, stolen := max(sample.BusySeconds-s.latest.BusySeconds, 0), max(sample.StolenSeconds-s.latest.StolenSeconds, 0)
-		// A core that often idles is also stolen while it wakes up, which a round's load avoids.
-		utilization := min((busy+stolen)/max(sample.Uptime-s.latest.Uptime, time.Millisecond).Seconds(), 1)
-		s.busySeconds, s.stolenSeconds = s.busySeconds*usageDecay+busy, s.stolenSeconds*usageDecay+stolen*utilization
+// addUsage returns the part of the worker's cores that its process has used since the last sample.
+func (s *workerSpeed) addUsage(sample speedSample) (load float64) {
+	last, seconds := s.latest, max(sample.Uptime-s.latest.Uptime, time.Millisecond).Seconds()
+	if s.latest = sample; last.Uptime == 0 {
+		return 0
 	}
-	s.latest = sample
-	s.rowTimes = append(s.rowTimes, float64(max(sample.Duration, time.Nanosecond))/float64(rowCount))
-	s.rowTimes = s.rowTimes[max(len(s.rowTimes)-selfTestSampleCount, 0):]
+	busy, stolen := max(sample.BusySeconds-last.BusySeconds, 0), max(sample.StolenSeconds-last.StolenSeconds, 0)
+	// A core that often idles is also stolen while it wakes up, which a round's load avoids.
+	utilization := min((busy+stolen)/seconds, 1)
+	s.busySeconds, s.stolenSeconds = s.busySeconds*usageDecay+busy, s.stolenSeconds*usageDecay+stolen*utilization
+	return (sample.ProcessSeconds - last.ProcessSeconds) / seconds
+}
+
+// addSamples takes a self-test with rowCount rows. Beside other work of the pool, its durations show only who has more of that.
+func addSamples(workers []workerSpeed, samples []speedSample, rowCount int) {
+	load := 0.0
+	for index, sample := range samples {
+		load = max(load, workers[index].addUsage(sample))
+	}
+	for index := 0; index < len(workers) && load <= maxIdleLoad; index++ {
+		rowTimes := append(workers[index].rowTimes, float64(max(samples[index].Duration, time.Nanosecond))/float64(rowCount))
+		workers[index].rowTimes = rowTimes[max(len(rowTimes)-selfTestSampleCount, 0):]
+	}
 }
 
 // estimateSpeeds returns a fraction of full speed for each of workers. A self-test is too short
@@ -54,11 +70,8 @@ func estimateSpeeds(workers []workerSpeed) []float64 {
 	}
 	speeds := make([]float64, len(workers))
 	for index, w := range workers {
-		speed := 1.0
-		if w.stolenSeconds > 0 {
-			speed = w.busySeconds / (w.busySeconds + w.stolenSeconds)
-		}
-		if tested := fastestRowTime / slices.Min(w.rowTimes); tested < minHealthySpeed {
+		speed := 1 - w.stolenSeconds/max(w.busySeconds+w.stolenSeconds, minObservedSeconds)
+		if tested := fastestRowTime / slices.Min(w.rowTimes); tested < minHealthySpeed && len(w.rowTimes) == selfTestSampleCount {
 			speed = min(speed, tested)
 		}
 		speeds[index] = max(speed, minSpeed)
@@ -102,12 +115,7 @@ func (m *Mixer) updateBalance(layout *pool.Layout, samples []speedSample, rowCou
 	if layout != m.layout || len(samples) == 1 {
 		return
 	}
-	for index, sample := range samples {
-		m.speeds[index].addSample(sample, rowCount)
-	}
-	if len(m.speeds[0].rowTimes) < selfTestSampleCount {
-		return
-	}
+	addSamples(m.speeds, samples, rowCount)
 	previous := layout.PredictWeights(0)
 	balance := chooseBalance(layout.GetNominalWeights(), previous, m.speeds)
 	layout.SetBalance(balance)

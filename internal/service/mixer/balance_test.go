@@ -9,45 +9,51 @@ import (
 	"petrel.example/petrel/internal/pool"
 )
 
-// machineState is what a worker does in the 5 s between two self-tests.
+// machineState is what a worker's machine does in the 5 s between two self-tests.
 type machineState struct {
-	busySeconds, stolenSeconds float64
-	duration                   time.Duration
+	processSeconds, otherSeconds, stolenSeconds float64
+	duration                                    time.Duration
 }
 
 var (
-	healthyMachine = machineState{2, 0.1, 16 * time.Millisecond}
-	stolenMachine  = machineState{2, 3, 17 * time.Millisecond}
+	idleMachine    = machineState{0.05, 0, 0, 16 * time.Millisecond}
+	healthyMachine = machineState{2, 0, 0.1, 16 * time.Millisecond}
+	stolenMachine  = machineState{2, 0, 3, 17 * time.Millisecond}
 )
 
 func sampleMachines(workers []workerSpeed, count int, states ...machineState) {
 	for range count {
+		samples := make([]speedSample, len(states))
 		for index, state := range states {
 			last := workers[index].latest
-			workers[index].addSample(speedSample{
-				Duration: state.duration, BusySeconds: last.BusySeconds + state.busySeconds, StolenSeconds: last.StolenSeconds + state.stolenSeconds,
-				Uptime: last.Uptime + 5*time.Second, MaxRowCount: 2_000_000,
-			}, 4096)
+			samples[index] = speedSample{
+				Duration: state.duration, Uptime: last.Uptime + 5*time.Second, MaxRowCount: 2_000_000,
+				BusySeconds:   last.BusySeconds + state.processSeconds + state.otherSeconds,
+				StolenSeconds: last.StolenSeconds + state.stolenSeconds, ProcessSeconds: last.ProcessSeconds + state.processSeconds,
+			}
 		}
+		addSamples(workers, samples, 4096)
 	}
 }
 
 func TestRangesFollowTheWorkersSpeeds(t *testing.T) {
 	nominal := pool.NewWeights([]int{8, 8, 8, 8})
 	for name, test := range map[string]struct {
-		state         machineState
+		idle, inBurst machineState
 		expectedShare float64
 	}{
-		"healthy":                      {healthyMachine, 0.25},
-		"an eighth stolen":             {machineState{2.1, 0.3, 16 * time.Millisecond}, 0.25},
-		"idle, and slow to wake":       {machineState{0.01, 0.01, 16 * time.Millisecond}, 0.25},
-		"tested beside a burst":        {machineState{4, 0.1, 21 * time.Millisecond}, 0.25},
-		"three fifths stolen":          {stolenMachine, 0.120},
-		"a processor of half the rate": {machineState{4, 0.2, 32 * time.Millisecond}, 0.145},
-		"almost stopped":               {machineState{0.1, 4.9, time.Second}, 0.064},
+		"healthy":              {idleMachine, healthyMachine, 0.25},
+		"an eighth stolen":     {idleMachine, machineState{2.1, 0, 0.3, 16 * time.Millisecond}, 0.25},
+		"slow to wake":         {machineState{0.05, 0, 0.1, 20 * time.Millisecond}, healthyMachine, 0.25},
+		"saturated by a burst": {idleMachine, machineState{3.5, 1.5, 0, 80 * time.Millisecond}, 0.25},
+		"three fifths stolen":  {idleMachine, stolenMachine, 0.120},
+		"a slow processor":     {machineState{0.1, 0, 0, 32 * time.Millisecond}, healthyMachine, 0.145},
+		"another program":      {machineState{0.05, 2.5, 0, 32 * time.Millisecond}, healthyMachine, 0.145},
+		"almost stopped":       {idleMachine, machineState{0.1, 0, 4.9, time.Second}, 0.064},
 	} {
 		workers := make([]workerSpeed, 4)
-		sampleMachines(workers, 10, test.state, healthyMachine, healthyMachine, healthyMachine)
+		sampleMachines(workers, 10, test.idle, idleMachine, idleMachine, idleMachine)
+		sampleMachines(workers, 10, test.inBurst, healthyMachine, healthyMachine, healthyMachine)
 		if share := chooseBalance(nominal, nominal, workers).Weights.ListShares()[0]; math.Abs(share-test.expectedShare) > 0.005 {
 			t.Errorf("%s: the share is %.3f, expected %.3f", name, share, test.expectedShare)
 		}
@@ -58,7 +64,7 @@ func TestWeightsIgnoreNoiseAndReturnToNominal(t *testing.T) {
 	nominal, workers := pool.NewWeights([]int{8, 16}), make([]workerSpeed, 2)
 	sampleMachines(workers, 10, stolenMachine, healthyMachine)
 	first := chooseBalance(nominal, nominal, workers).Weights
-	sampleMachines(workers, 1, machineState{2.3, 2.7, 17 * time.Millisecond}, healthyMachine)
+	sampleMachines(workers, 1, machineState{2.3, 0, 2.7, 17 * time.Millisecond}, healthyMachine)
 	if second := chooseBalance(nominal, first, workers).Weights; first == nominal || second != first {
 		t.Errorf("the weights went from %v to %v, expected one change from the nominal ones", first.List(), second.List())
 	}

@@ -54,19 +54,12 @@ func (r *round) openInput(spec job.OpenInput) work {
 	}
 }
 
+// writeInput yields to no other task, because no stage is signed before it ends.
 func (t rangeTask) writeInput(ctx context.Context, request listRequest) (pool.Empty, error) {
 	output := t.openFile(request.Output)
-	t.mutex.Lock()
-	isFirstShuffler := t.shuffledFile == output.Name
-	t.mutex.Unlock()
-	ctx = parallel.WithNiceness(ctx, 0)
-	// In a large range, the cascade's first column arrives during this task.
-	if !isFirstShuffler && t.part.CountRows(t.part.Index) > elgamal.MaxCachedRowCount {
-		ctx = t.withLowPriority(ctx, backgroundNiceness)
-	}
 	list, err := t.FindInputList(request.List)
 	if err == nil {
-		err = list.WriteColumns(ctx, output.File)
+		err = list.WriteColumns(parallel.WithNiceness(ctx, 0), output.File)
 	}
 	if err != nil {
 		return pool.Empty{}, err

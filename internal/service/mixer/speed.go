@@ -2,6 +2,7 @@ package mixer
 
 import (
 	"context"
+	"math"
 	"time"
 
 	"petrel.example/petrel/internal/crypto/batch"
@@ -22,9 +23,9 @@ const rowDiskSize = 3800
 type speedSample struct {
 	// Duration is the time for its nominal range of the rows.
 	Duration time.Duration
-	// BusySeconds and StolenSeconds are those of an average core, since the machine started.
-	BusySeconds, StolenSeconds float64
-	Uptime                     time.Duration // Of the worker, in its layout.
+	// These are counters of an average core: its busy and stolen time, and the CPU time of the worker's process.
+	BusySeconds, StolenSeconds, ProcessSeconds float64
+	Uptime                                     time.Duration // Of the worker, in its layout.
 	// MaxRowCount is the size of the largest range that fits its memory and its disk.
 	MaxRowCount int
 }
@@ -71,7 +72,8 @@ func (w *Worker) measureSpeed(ctx context.Context, spec job.MeasureSpeed) (sampl
 	warmDuration, err := timeDecoding(ctx, rowCount)
 	sample.Duration = min(sample.Duration, warmDuration)
 	sample.BusySeconds, sample.StolenSeconds = machineusage.MeasureCores()
-	sample.Uptime = time.Since(w.startTime)
+	cpuTime, _ := machineusage.MeasureProcess()
+	sample.Uptime, sample.ProcessSeconds = time.Since(w.startTime), cpuTime.Seconds()/float64(parallel.CountWorkers(math.MaxInt))
 	freeBytes, _ := store.GetFreeBytes(w.Parts.DataPath) // After an error, the ranges stay nominal.
 	sample.MaxRowCount = int(min(uint64(GetMaxRowCount()), freeBytes/rowDiskSize))
 	return sample, err
