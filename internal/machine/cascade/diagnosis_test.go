@@ -110,3 +110,18 @@ func TestMissingReportCountsAsNoTraffic(t *testing.T) {
 		t.Errorf("slow operators %09b, expected only operator 3", slow)
 	}
 }
+
+func TestRestartEndsTheDiagnosisOfAnOperator(t *testing.T) {
+	r, witnessReport := newClosedRound(), healthyReport
+	witnessReport.Unanswered = machine.NewOperatorSet(2, 3)
+	for witness := 4; witness <= 8; witness++ {
+		r.fixture.HandleMessage(witness, witnessReport)
+	}
+	r.meter.SetBaseline(2, healthyReport)
+	r.meter.SetBaseline(3, healthyReport)
+	r.env.Monotonic += measurement.DiagnosisTimeout + measurement.ReportTimeout
+	r.meter.SetBaseline(2, measurement.Report{})
+	if slow := r.meter.FindDiagnosedPeers(testRound, probedRowCount, time.Second); slow != machine.NewOperatorSet(3) {
+		t.Errorf("slow operators %09b, expected only operator 3", slow)
+	}
+}

@@ -44,6 +44,7 @@ func (m *Meter) StartDiagnosis(round uint64, awaitedRowCount int) {
 		peers = 0
 	}
 	d.round, *d.getOwnReport() = round, Report{Round: round, SyncDelay: max(m.usage.syncDelay, 1)}
+	m.restarted = 0
 	d.sendReport()
 	m.env.RecordEvent(round, timeline.EventDiagnosisStarted, 0)
 	d.startProcessorTest()
@@ -73,7 +74,7 @@ func (m *Meter) FindDiagnosedPeers(round uint64, rowCount int, maxAge time.Durat
 		return 0
 	}
 	return m.env.SelectOperators(func(peer int) bool {
-		return peer != m.env.Self && m.compare(d, peer, rowCount).isSlow()
+		return peer != m.env.Self && !m.restarted.Contains(peer) && m.compare(d, peer, rowCount).isSlow()
 	})
 }
 

@@ -51,6 +51,9 @@ type Meter struct {
 	failedPeers machine.OperatorSet
 	// undialable send heartbeats, but accept no connection for batches or files.
 	undialable machine.OperatorSet
+	// restarted have lost their baseline since the diagnosis began. It says nothing about their new processes,
+	// whose shares the round may need.
+	restarted machine.OperatorSet
 	// reportedRowCount is the highest Report.RowCount that more operators have reported than can be malicious.
 	reportedRowCount int
 	// idleSelfTestCount counts the self-tests that have ended while intake was not busy.
@@ -75,6 +78,9 @@ func (m *Meter) HandleReport(sender int, report Report) {
 
 // SetBaseline stores the part of report that belongs to a baseline.
 func (m *Meter) SetBaseline(operator int, report Report) {
+	if report.DecodeTime == 0 && m.baseline.reports[operator].DecodeTime > 0 {
+		m.restarted.Add(operator)
+	}
 	m.baseline.reports[operator] = Report{RowCount: report.RowCount,
 		DecodeTime: min(max(report.DecodeTime, 0), time.Second),
 		ProbeRate:  report.ProbeRate}
