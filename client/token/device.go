@@ -28,7 +28,8 @@ type Device struct {
 
 	// AllowRepeatedRecipient turns off ErrRepeatedRecipient. The tokens then go to the recipients in turn.
 	AllowRepeatedRecipient bool
-	// AllowSecondPublication submits a token again as soon as the back end reports an expiry. It turns off ErrUnpaidOutput.
+	// AllowSecondPublication submits a token again as soon as the back end reports an expiry. It turns off
+	// ErrUnpaidOutput.
 	AllowSecondPublication bool
 	// PollInterval is the time between two requests for an outcome. The default is ten seconds.
 	PollInterval time.Duration

@@ -34,7 +34,8 @@ func (k *PrivateKeys) CheckPurchases(purchases []Purchase) error {
 	return nil
 }
 
-// EvaluatePurchase creates a token. Call it only after the debit is durable, and only with that debit's epoch and amount.
+// EvaluatePurchase creates a token. Call it only after the debit is durable, and only with that debit's epoch and
+// amount.
 func (k *PrivateKeys) EvaluatePurchase(epochNumber uint32, purchase Purchase) (evaluation Evaluation, err error) {
 	epoch, _ := k.FindEpoch(epochNumber)
 	key := epoch.privateKeys[purchase.Amount]

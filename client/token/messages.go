@@ -55,7 +55,8 @@ type Response struct {
 	// OperationAuthorize returns either the signed submission or the reason for its refusal.
 	Submission protocol.HexBytes `json:"submission,omitempty"`
 	Refusal    string            `json:"refusal,omitempty"`
-	// Status is wire.StatusUnknown before the first submission. Round is 0 unless it is published, and once its charge is purged.
+	// Status is wire.StatusUnknown before the first submission. Round is 0 unless it is published, and once its charge is
+	// purged.
 	Status wire.SubmissionStatus `json:"status,omitempty"`
 	Round  uint64                `json:"round,omitempty"`
 	// Backups is the result of OperationBackups.

@@ -61,8 +61,9 @@ func (d *Device) spendToken(ctx context.Context, purchased PurchasedToken) (roun
 	}
 }
 
-// isReplaceable reports whether attempt can no longer be published. The back end has seen it and could have submitted it,
-// whatever its status says. So only the operators' proof counts, unless the device's network file no longer leads to them.
+// isReplaceable reports whether attempt can no longer be published. The back end has seen it and could have submitted
+// it, whatever its status says. So only the operators' proof counts, unless the device's network file no longer leads
+// to them.
 func (d *Device) isReplaceable(ctx context.Context, attempt Attempt, status wire.SubmissionStatus) (bool, error) {
 	if attempt.Submission == nil || d.AllowSecondPublication && status == wire.StatusExpired {
 		return true, nil

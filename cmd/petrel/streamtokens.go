@@ -22,7 +22,8 @@ type tokenServer struct {
 	keysByText map[string]*token.PrivateKeys
 }
 
-// answerRequest evaluates a purchase, or else answers each payload in the request's data with a byte that is 1 if it is valid.
+// answerRequest evaluates a purchase, or else answers each payload in the request's data with a byte that is 1 if it is
+// valid.
 func (s tokenServer) answerRequest(ctx context.Context, input io.Reader, output io.Writer) error {
 	var request struct {
 		Keys     string // A key file with one epoch.

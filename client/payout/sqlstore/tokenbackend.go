@@ -116,7 +116,8 @@ func (t *TokenStore) readPurchases(ctx context.Context, tx *sql.Tx, blindedEleme
 	return purchases, err
 }
 
-// sellTokens evaluates a repeated purchase only with the epoch and the amount of its debit. Any other key would make a new coin.
+// sellTokens evaluates a repeated purchase only with the epoch and the amount of its debit. Any other key would make a
+// new coin.
 func (b *TokenBackend) sellTokens(ctx context.Context, account string, request token.Request) ([]token.Evaluation, error) {
 	if err := b.keys.CheckPurchases(request.Purchases); err != nil {
 		return nil, err

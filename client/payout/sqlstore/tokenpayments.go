@@ -46,7 +46,8 @@ type TokenPayments struct {
 type TokenPayFunc func(ctx context.Context, tx *sql.Tx, batch TokenPayments) error
 
 // WrapPayFunc returns the function for RunPayments and PayDue. It verifies a batch's tokens, and marks them as spent in
-// the transaction of pay. With ErrMissingTokenKeys and ErrEpochOverdrawn, the batch and all later ones stay in the outbox.
+// the transaction of pay. With ErrMissingTokenKeys and ErrEpochOverdrawn, the batch and all later ones stay in the
+// outbox.
 func (t *TokenStore) WrapPayFunc(pay TokenPayFunc) PayFunc {
 	return func(ctx context.Context, tx *sql.Tx, payments Payments) error {
 		epochs, err := t.readValidEpochs(ctx, tx)
@@ -80,7 +81,8 @@ func (t *TokenStore) WrapPayFunc(pay TokenPayFunc) PayFunc {
 	}
 }
 
-// verifyOutputs returns the valid tokens, with their copies. A token names no epoch, so it tries each of epochs in turn.
+// verifyOutputs returns the valid tokens, with their copies. A token names no epoch, so it tries each of epochs in
+// turn.
 func (t *TokenStore) verifyOutputs(ctx context.Context, epochs []EpochTotals, outputs []client.Output) (valid []TokenPayment, err error) {
 	tokens, ids := make([]token.Token, len(outputs)), make([]client.OutputID, len(outputs))
 	for index, output := range outputs {
@@ -106,7 +108,8 @@ func (t *TokenStore) verifyOutputs(ctx context.Context, epochs []EpochTotals, ou
 	return valid, nil
 }
 
-// markSpent returns the first copy of each token that was not spent. It waits for any other transaction that has marked one.
+// markSpent returns the first copy of each token that was not spent. It waits for any other transaction that has marked
+// one.
 func (t *TokenStore) markSpent(ctx context.Context, tx *sql.Tx, valid []TokenPayment) (unspent []TokenPayment, err error) {
 	if len(valid) == 0 {
 		return nil, nil

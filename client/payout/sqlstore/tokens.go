@@ -12,6 +12,7 @@ import (
 
 	"petrel.example/petrel/client/payout"
 	"petrel.example/petrel/client/token"
+	"petrel.example/petrel/protocol"
 )
 
 var (
@@ -23,7 +24,8 @@ var (
 	ErrTokensOutstanding = errors.New("the epoch has unspent tokens")
 )
 
-// totalShardCount is the number of rows over which an epoch's totals are spread, so that transactions seldom wait for one.
+// totalShardCount is the number of rows over which an epoch's totals are spread, so that transactions seldom wait for
+// one.
 const totalShardCount = 64
 
 // tokenSchema is described in journal/tokens.md.
@@ -34,18 +36,20 @@ var tokenSchema = []relation{
 	{"TABLE", "petrel_token_purchases", `(blinded TEXT PRIMARY KEY, account TEXT NOT NULL, epoch BIGINT NOT NULL,
 		amount BIGINT NOT NULL, backup BYTEA)`, ""},
 	{"INDEX", "petrel_token_accounts", "ON petrel_token_purchases (account)", ""},
-	{"INDEX", "petrel_token_purchase_epochs", "ON petrel_token_purchases (epoch) WHERE backup IS NOT NULL", ""},
+	{"INDEX", "petrel_token_purchase_epochs", "ON petrel_token_purchases (epoch, blinded) WHERE backup IS NOT NULL", ""},
 	{"TABLE", "petrel_spent_tokens", "(epoch BIGINT NOT NULL, token BYTEA NOT NULL, PRIMARY KEY (epoch, token))", ""},
 }
 
-// TokenStore keeps the sales and the spent tokens of a wallet. It is safe for concurrent use, also by several processes.
-// A back end calls NewBackend. A worker runs payout.Run with Options.UsesTokens, and pays through WrapPayFunc.
+// TokenStore keeps the sales and the spent tokens of a wallet. It is safe for concurrent use, also by several
+// processes. A back end calls NewBackend. A worker runs payout.Run with Options.UsesTokens, and pays through
+// WrapPayFunc.
 type TokenStore struct {
 	store *Store
 	keys  *token.PrivateKeys
 }
 
-// OpenTokenStore creates the tables of the tokens, unless they exist. It fails with ErrMissingTokenKeys for the wrong keys.
+// OpenTokenStore creates the tables of the tokens, unless they exist. It fails with ErrMissingTokenKeys for the wrong
+// keys.
 func OpenTokenStore(ctx context.Context, outbox *Outbox, keys *token.PrivateKeys) (*TokenStore, error) {
 	t := &TokenStore{outbox.Store, keys}
 	if len(keys.ListEpochs()) == 0 {
@@ -114,15 +118,16 @@ func addToTotals(ctx context.Context, tx *sql.Tx, column string, amountsByEpoch 
 
 // RetireEpoch makes the tokens of an earlier epoch worthless, and deletes its spent tokens and backups. A short
 // row of each purchase stays, so that a device that resumes it gets ErrEpochRetired instead of a second debit.
-// It fails with ErrTokensOutstanding if more than maxForfeitedAmount is sold and not paid. Call it again after any other error.
+// It fails with ErrTokensOutstanding if more than maxForfeitedAmount is sold and not paid. Call it again after any
+// other error.
 func (t *TokenStore) RetireEpoch(ctx context.Context, number uint32, maxForfeitedAmount int64) error {
 	if current := t.keys.GetCurrentEpoch(time.Now()).Number; number >= current {
 		return fmt.Errorf("number is %d, expected less than that of the current epoch, %d", number, current)
 	}
-	s := t.store
-	err := s.runLocked(ctx, s.dialect.lockTokenEpochs, func(tx *sql.Tx) error {
-		totals, err := readTotals(ctx, tx, "epoch = $1 AND is_retired = 0", number)
-		if err != nil || len(totals) == 0 {
+	hasSold := false
+	err := t.store.runLocked(ctx, t.store.dialect.lockTokenEpochs, func(tx *sql.Tx) error {
+		totals, err := readTotals(ctx, tx, "epoch = $1", number)
+		if hasSold = len(totals) > 0; err != nil || !hasSold || totals[0].IsRetired {
 			return err
 		} else if amount := totals[0].SoldAmount - totals[0].PaidAmount; amount > maxForfeitedAmount {
 			return fmt.Errorf("%w: they are worth %d, expected at most %d", ErrTokensOutstanding, amount, maxForfeitedAmount)
@@ -130,35 +135,50 @@ func (t *TokenStore) RetireEpoch(ctx context.Context, number uint32, maxForfeite
 		_, err = tx.ExecContext(ctx, "UPDATE petrel_token_epochs SET is_retired = 1 WHERE epoch = $1", number)
 		return err
 	})
-	for hasRows := true; hasRows && err == nil; {
+	if err != nil || !hasSold { // An epoch without a sale is not retired, and can have its first now.
+		return err
+	} else if err := t.store.purgeSpentTokens(ctx, number); err != nil {
+		return err
+	}
+	return t.store.purgePurchases(ctx, number)
+}
+
+// purgeSpentTokens continues after the last token of each batch, because the index keeps deleted entries for a while.
+func (s *Store) purgeSpentTokens(ctx context.Context, epochNumber uint32) (err error) {
+	for batch := []protocol.HexBytes{{}}; len(batch) > 0 && err == nil; {
 		err = s.runBulkUpdate(ctx, func(tx *sql.Tx) (err error) {
-			hasRows, err = s.purgeEpochBatch(ctx, tx, number)
+			const remaining = " FROM petrel_spent_tokens WHERE epoch = $1 AND token > $2"
+			previous := []byte(batch[len(batch)-1])
+			batch, err = queryRows(ctx, tx, scanBytes, "SELECT token"+remaining+" ORDER BY token LIMIT $3",
+				epochNumber, previous, payout.RangeSize)
+			if err == nil && len(batch) > 0 {
+				_, err = tx.ExecContext(ctx, "DELETE"+remaining+" AND token <= $3",
+					epochNumber, previous, []byte(batch[len(batch)-1]))
+			}
 			return err
 		})
 	}
 	return err
 }
 
-// purgeEpochBatch deletes some rows of an epoch, if it is retired. One without a sale is not, and can have its first now.
-func (s *Store) purgeEpochBatch(ctx context.Context, tx *sql.Tx, number uint32) (hasRows bool, err error) {
-	const selection = "epoch = $1 AND EXISTS (SELECT 1 FROM petrel_token_epochs WHERE epoch = $1 AND is_retired = 1) LIMIT $2)"
-	spent, err := queryRows(ctx, tx, scanText, "DELETE FROM petrel_spent_tokens WHERE (epoch, token) IN "+
-		"(SELECT epoch, token FROM petrel_spent_tokens WHERE "+selection+" RETURNING ''", number, payout.RangeSize)
-	if err != nil {
-		return false, err
+// purgePurchases deletes the backups and the withdrawal keys of an epoch's purchases.
+func (s *Store) purgePurchases(ctx context.Context, epochNumber uint32) (err error) {
+	for batch := []string{""}; len(batch) > 0 && err == nil; {
+		err = s.runBulkUpdate(ctx, func(tx *sql.Tx) (err error) {
+			batch, err = queryRows(ctx, tx, scanText, `SELECT blinded FROM petrel_token_purchases
+				WHERE epoch = $1 AND blinded > $2 AND backup IS NOT NULL ORDER BY blinded LIMIT $3`,
+				epochNumber, batch[len(batch)-1], payout.RangeSize)
+			for _, statement := range []string{
+				"DELETE FROM petrel_withdrawals WHERE (account, withdrawal_key) IN (SELECT account, '" + tokenKeyPrefix +
+					"' || blinded FROM petrel_token_purchases WHERE blinded " + s.dialect.isListed + ")",
+				"UPDATE petrel_token_purchases SET backup = NULL WHERE blinded " + s.dialect.isListed,
+			} {
+				if err == nil {
+					_, err = tx.ExecContext(ctx, statement, encodeTexts(batch))
+				}
+			}
+			return err
+		})
 	}
-	keys, err := queryRows(ctx, tx, scanPurchaseKey, "UPDATE petrel_token_purchases SET backup = NULL WHERE blinded IN "+
-		"(SELECT blinded FROM petrel_token_purchases WHERE backup IS NOT NULL AND "+selection+" RETURNING account, blinded",
-		number, payout.RangeSize)
-	if err == nil {
-		_, err = tx.ExecContext(ctx, "DELETE FROM petrel_withdrawals WHERE (account, withdrawal_key) IN (SELECT "+
-			s.dialect.formatTextColumn(0)+", "+s.dialect.formatTextColumn(1)+" FROM "+s.dialect.listedRows+")", encodeKeys(keys))
-	}
-	return len(spent)+len(keys) > 0, err
-}
-
-func scanPurchaseKey(rows *sql.Rows) (key payout.Charge, err error) {
-	err = rows.Scan(&key.Account, &key.WithdrawalKey)
-	key.WithdrawalKey = tokenKeyPrefix + key.WithdrawalKey
-	return key, err
+	return err
 }

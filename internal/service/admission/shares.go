@@ -89,7 +89,8 @@ func limitByShares(capacities []int, settings protocol.Settings, countsByIssuer 
 }
 
 // getIssuerRooms returns the room of each issuer number, or nil if the label has no shares. It needs laneMutex.
-// max_round_size limits a label, and the mixing capacity a round, which also takes the late submissions of the label before.
+// max_round_size limits a label, and the mixing capacity a round, which also takes the late submissions of the label
+// before.
 func (s *Service) getIssuerRooms(current conditions, label uint64, capacity int) (rooms []issuerRoom) {
 	configuration, closedRound := current.window.Configuration, current.window.ClosedRound
 	settings := configuration.Settings(label)
@@ -113,7 +114,8 @@ func (s *Service) getIssuerRooms(current conditions, label uint64, capacity int)
 	mixingCapacity, _ := s.getMixingCapacity(current, label)
 	limitByShares(capacities, settings, roundCounts, s.index.countRoundRows(round, closedRound), mixingCapacity)
 
-	// The other entries have not counted what is in transit. Each may use its part of the rest, so all stop near the reserves.
+	// The other entries have not counted what is in transit. Each may use its part of the rest, so all stop near the
+	// reserves.
 	entryCount, transitCount := s.config.Network.OperatorCount(), s.openLane(label).countInTransit(time.Now())
 	for _, capacity := range capacities {
 		transitCapacity := max(capacity/entryCount, 1) - transitCount

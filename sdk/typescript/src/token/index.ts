@@ -1,4 +1,5 @@
-// "petrel-sdk/token": blind tokens, with which a wallet pays any amount and shares a network. docs/tokens.md is the guide.
+// "petrel-sdk/token": blind tokens, with which a wallet pays any amount and shares a network. docs/tokens.md is the
+// guide.
 export { type DeviceOptions, TokenDevice, type TokenPublication } from "./device.js";
 export { TokenError } from "./errors.js";
 export { type Epoch, PrivateTokenKeys, PublicTokenKeys } from "./keys.js";

@@ -139,7 +139,9 @@ export class PublicTokenKeys extends TokenKeys {
   }
 }
 
-/** These keys create and verify tokens, in any JavaScript runtime. NativeTokenKeys of "petrel-sdk/node" is much faster. */
+/**
+ * These keys create and verify tokens, in any JavaScript runtime. NativeTokenKeys of "petrel-sdk/node" is much faster.
+ */
 export class PrivateTokenKeys extends TokenKeys {
   readonly #privateKeys = new Map<number, KeysByDenomination>();
 
@@ -156,7 +158,10 @@ export class PrivateTokenKeys extends TokenKeys {
     this.#appendPrivateEpoch(number, startTime, keysSchema.parse(Object.fromEntries(entries), "denominations"));
   }
 
-  /** Returns the JSON file for the back end and the worker, by default with all epochs. Whoever reads it can create coins. */
+  /**
+   * Returns the JSON file for the back end and the worker, by default with all epochs. Whoever reads it can create
+   * coins.
+   */
   encodePrivateKeys(epochs = this.epochs): string {
     return encodeKeyFile(epochs, ({ number }) => ({ private: this.#privateKeys.get(number) }));
   }
@@ -169,7 +174,9 @@ export class PrivateTokenKeys extends TokenKeys {
     return { evaluated: bytesToHex(evaluated), proof: bytesToHex(proof), backup };
   }
 
-  /** Reports for each of `payloads` whether it has a valid token of `epoch`. It does not know which tokens are spent. */
+  /**
+   * Reports for each of `payloads` whether it has a valid token of `epoch`. It does not know which tokens are spent.
+   */
   async verifyPayloads(epoch: Epoch, payloads: readonly Uint8Array[]): Promise<boolean[]> {
     return payloads.map(decodePayload).map((token) => {
       const key = this.#privateKeys.get(epoch.number)?.[token.amount];

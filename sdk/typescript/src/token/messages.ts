@@ -1,4 +1,5 @@
-// The messages between a device and its back end. Both SDKs use the same JSON text, and a device can repeat each request.
+// The messages between a device and its back end. Both SDKs use the same JSON text, and a device can repeat each
+// request.
 import type { Hex } from "../protocol/index.js";
 import * as json from "../protocol/json.js";
 

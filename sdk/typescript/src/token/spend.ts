@@ -84,7 +84,10 @@ async function isReplaceable(
   }
 }
 
-/** Obtains a signature and a receipt, and reports whether another try has no use. The outcome decides what follows a refusal. */
+/**
+ * Obtains a signature and a receipt, and reports whether another try has no use. The outcome decides what follows a
+ * refusal.
+ */
 async function deliverAttempt(
   options: SpendOptions, blinded: Hex, attempt: SavedSubmission, signal: AbortSignal | undefined,
 ): Promise<boolean> {

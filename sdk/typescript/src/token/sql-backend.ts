@@ -71,7 +71,10 @@ export class TokenBackend {
     return { backups: rows.map(({ backup }) => bytesToHex(backup as Uint8Array)) };
   }
 
-  /** It evaluates a repeated purchase only with the epoch and the amount of its debit. Any other key would make a new coin. */
+  /**
+   * It evaluates a repeated purchase only with the epoch and the amount of its debit. Any other key would make a new
+   * coin.
+   */
   async #sellTokens(account: string, request: unknown): Promise<TokenResponse> {
     const { epoch_id, purchases } = purchaseRequestSchema.parse(request, "request");
     checkRange("the number of purchases", purchases.length, 1, MAX_TOKEN_COUNT);

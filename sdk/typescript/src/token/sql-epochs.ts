@@ -7,7 +7,9 @@ import type { Epoch, TokenKeys } from "./keys.js";
 /** The number of rows over which an epoch's totals are spread, so that transactions seldom wait for one. */
 const TOTAL_SHARD_COUNT = 64;
 
-/** With a blinded element, it makes the withdrawal key of a purchase. So that has one pending or published submission. */
+/**
+ * With a blinded element, it makes the withdrawal key of a purchase. So that has one pending or published submission.
+ */
 export const TOKEN_KEY_PREFIX = "token/";
 
 export const TOKEN_SCHEMA: Relation[] = [
@@ -17,7 +19,7 @@ export const TOKEN_SCHEMA: Relation[] = [
   ["TABLE", "petrel_token_purchases", `(blinded TEXT PRIMARY KEY, account TEXT NOT NULL, epoch BIGINT NOT NULL,
     amount BIGINT NOT NULL, backup BYTEA)`],
   ["INDEX", "petrel_token_accounts", "ON petrel_token_purchases (account)"],
-  ["INDEX", "petrel_token_purchase_epochs", "ON petrel_token_purchases (epoch) WHERE backup IS NOT NULL"],
+  ["INDEX", "petrel_token_purchase_epochs", "ON petrel_token_purchases (epoch, blinded) WHERE backup IS NOT NULL"],
   ["TABLE", "petrel_spent_tokens", "(epoch BIGINT NOT NULL, token BYTEA NOT NULL, PRIMARY KEY (epoch, token))"],
 ];
 

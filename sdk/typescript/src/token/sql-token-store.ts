@@ -1,10 +1,11 @@
+import { bytesToHex } from "@noble/hashes/utils.js";
 import { RANGE_SIZE } from "../client/follow.js";
 import type { Issuer } from "../client/issuer.js";
 import type { SqlOutbox } from "../payout/sql-outbox.js";
 import type { MakePayments } from "../payout/sql-payer.js";
 import { createSchema } from "../payout/sql-schema.js";
 import { encodeList, runBulkUpdate, runLocked, type Transaction } from "../payout/sql-statements.js";
-import { check } from "../protocol/index.js";
+import { check, type Hex } from "../protocol/index.js";
 import { int } from "../protocol/json.js";
 import { TokenError } from "./errors.js";
 import { PrivateTokenKeys } from "./keys.js";
@@ -58,26 +59,43 @@ export class TokenStore {
     const [{ database }, current] = [this.outbox, this.keys.getCurrentEpoch().number];
     check(int.parse(number, "number") < current, `number is ${number}, expected less than that of the current epoch, ${current}`);
     int.parse(maxForfeitedAmount, "maxForfeitedAmount");
-    await runLocked(database, database.dialect.lockStatements?.tokenEpochs, async ({ query }) => {
-      for (const { soldAmount, paidAmount } of await readTotals(query, "epoch = $1 AND is_retired = 0", number)) {
-        const finding = `the unspent tokens are worth ${soldAmount - paidAmount}, expected at most ${maxForfeitedAmount}`;
-        if (soldAmount - paidAmount > maxForfeitedAmount) throw new TokenError("tokens_outstanding", finding);
-        await query("UPDATE petrel_token_epochs SET is_retired = 1 WHERE epoch = $1", [number]);
-      }
+    const hasSold = await runLocked(database, database.dialect.lockStatements?.tokenEpochs, async ({ query }) => {
+      const [totals] = await readTotals(query, "epoch = $1", number);
+      if (!totals || totals.isRetired) return totals !== undefined;
+      const amount = totals.soldAmount - totals.paidAmount;
+      const finding = `the unspent tokens are worth ${amount}, expected at most ${maxForfeitedAmount}`;
+      if (amount > maxForfeitedAmount) throw new TokenError("tokens_outstanding", finding);
+      await query("UPDATE petrel_token_epochs SET is_retired = 1 WHERE epoch = $1", [number]);
+      return true;
     });
-    for (let hasRows = true; hasRows; ) hasRows = await runBulkUpdate(database, (tx) => purgeEpochBatch(tx, number));
+    if (!hasSold) return; // Such an epoch is not retired, and can have its first sale now.
+    // Each batch continues after the last one's end, because an index keeps deleted entries for a while.
+    for (const purgeBatch of [purgeSpentTokens, purgePurchases]) {
+      for (let last: Hex | undefined = ""; last !== undefined; ) {
+        const previous: Hex = last;
+        last = await runBulkUpdate(database, (tx) => purgeBatch(tx, number, previous));
+      }
+    }
   }
 }
 
-/** Deletes some rows of an epoch, if it is retired. One without a sale is not, and can have its first now. */
-async function purgeEpochBatch({ query, dialect }: Transaction, number: number): Promise<boolean> {
-  const selection = `epoch = $1 AND EXISTS (SELECT 1 FROM petrel_token_epochs WHERE epoch = $1 AND is_retired = 1) LIMIT ${RANGE_SIZE}`;
-  const spent = await query(`DELETE FROM petrel_spent_tokens WHERE (epoch, token) IN
-    (SELECT epoch, token FROM petrel_spent_tokens WHERE ${selection}) RETURNING epoch`, [number]);
-  const purchases = await query(`UPDATE petrel_token_purchases SET backup = NULL WHERE blinded IN
-    (SELECT blinded FROM petrel_token_purchases WHERE backup IS NOT NULL AND ${selection}) RETURNING account, blinded`, [number]);
+/** Deletes some spent tokens after `previous`, and returns the last. */
+async function purgeSpentTokens({ query, dialect }: Transaction, epochNumber: number, previous: Hex): Promise<Hex | undefined> {
+  const start = `(SELECT ${dialect.formatBytesColumn(0)} FROM ${dialect.listedRows})`;
+  const remaining = `FROM petrel_spent_tokens WHERE epoch = $2 AND token > ${start}`;
+  const values = [JSON.stringify([[previous]]), epochNumber];
+  const last = (await query(`SELECT token ${remaining} ORDER BY token LIMIT ${RANGE_SIZE}`, values)).at(-1)?.token as Uint8Array | undefined;
+  if (last) await query(`DELETE ${remaining} AND token <= $3`, [...values, last]);
+  return last && bytesToHex(last);
+}
+
+/** Deletes the backups and the withdrawal keys of some purchases after `previous`, and returns the last. */
+async function purgePurchases({ query, dialect }: Transaction, epochNumber: number, previous: Hex): Promise<Hex | undefined> {
+  const rows = await query(`SELECT blinded FROM petrel_token_purchases
+    WHERE epoch = $1 AND blinded > $2 AND backup IS NOT NULL ORDER BY blinded LIMIT ${RANGE_SIZE}`, [epochNumber, previous]);
+  const values = [encodeList(rows, ({ blinded }) => blinded)];
   await query(`DELETE FROM petrel_withdrawals WHERE (account, withdrawal_key) IN
-    (SELECT ${dialect.formatTextColumn(0)}, value->>1 FROM ${dialect.listedRows})`,
-  [encodeList(purchases, ({ account, blinded }) => [dialect.encodeText(account as string), TOKEN_KEY_PREFIX + blinded])]);
-  return spent.length + purchases.length > 0;
+    (SELECT account, '${TOKEN_KEY_PREFIX}' || blinded FROM petrel_token_purchases WHERE blinded ${dialect.isListed})`, values);
+  await query(`UPDATE petrel_token_purchases SET backup = NULL WHERE blinded ${dialect.isListed}`, values);
+  return rows.at(-1)?.blinded as Hex | undefined;
 }
