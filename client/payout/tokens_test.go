@@ -122,7 +122,10 @@ func (w *tokenWallet) publishTokens(label uint64, tokens ...token.Token) {
 
 func recordTokenPayments(_ context.Context, tx *sql.Tx, batch sqlstore.TokenPayments) (err error) {
 	for _, payment := range batch.Payments {
-		err = errors.Join(err, addEntry(tx, "payment", fmt.Sprintf("%s %d", payment.Recipient.TrimPadding(), payment.Amount)))
+		err = errors.Join(
+			err,
+			addEntry(tx, "payment", fmt.Sprintf("%s %d", payment.Recipient.TrimPadding(), payment.Amount)),
+		)
 	}
 	return err
 }
@@ -199,7 +202,12 @@ func testEachTokenIsPaidOnce(t *testing.T, l *testLedger) {
 	expectError(t, waitForDevice(), nil)
 	w.expectBooks([]string{"111/111"}, []string{"alice 111"}, "a 100", "b 10", "c 1")
 	if chargeCount := w.countRows("petrel_charges"); invalidCount != 2 || repeatedCount != 2021 || chargeCount != 3 {
-		t.Errorf("%d invalid and %d repeated tokens, and %d charges, expected 2, 2021 and 3", invalidCount, repeatedCount, chargeCount)
+		t.Errorf(
+			"%d invalid and %d repeated tokens, and %d charges, expected 2, 2021 and 3",
+			invalidCount,
+			repeatedCount,
+			chargeCount,
+		)
 	}
 
 	// The outcome survives the purge of its charge.
@@ -243,7 +251,11 @@ func testPurchaseIsDebitedOnce(t *testing.T, l *testLedger) {
 		"no backup":                          {{Amount: 1, Blinded: cheap.Blinded}},
 		"no purchase":                        nil,
 	} {
-		request := token.Request{Operation: token.OperationPurchase, EpochID: w.keys.ListEpochs()[0].ID, Purchases: purchases}
+		request := token.Request{
+			Operation: token.OperationPurchase,
+			EpochID:   w.keys.ListEpochs()[0].ID,
+			Purchases: purchases,
+		}
 		if response, err := w.HandleRequest(ctx, "alice", request); err == nil || response.Evaluations != nil {
 			t.Errorf("%s: response %v and error %v, expected a refusal", name, response, err)
 		}
@@ -251,11 +263,22 @@ func testPurchaseIsDebitedOnce(t *testing.T, l *testLedger) {
 	w.expectBooks([]string{"11/0"}, []string{"alice 11"})
 
 	authorize := func(account string, blinded protocol.Hash) (token.Response, error) {
-		attempt := token.Attempt{NetworkID: l.cluster.ID, Submission: l.cluster.Encryptor.Encrypt(1, make([]protocol.Payload, 1))[0][:]}
-		return w.HandleRequest(ctx, account, token.Request{Operation: token.OperationAuthorize, Blinded: blinded, Attempt: attempt})
+		attempt := token.Attempt{
+			NetworkID:  l.cluster.ID,
+			Submission: l.cluster.Encryptor.Encrypt(1, make([]protocol.Payload, 1))[0][:],
+		}
+		return w.HandleRequest(
+			ctx,
+			account,
+			token.Request{Operation: token.OperationAuthorize, Blinded: blinded, Attempt: attempt},
+		)
 	}
 	for account, blinded := range map[string]protocol.Hash{"alice": cheap.Blinded, "savings": blinded} {
-		if response, err := authorize(account, blinded); !errors.Is(err, sqlstore.ErrNoPurchase) || response.Submission != nil {
+		if response, err := authorize(
+			account,
+			blinded,
+		); !errors.Is(err, sqlstore.ErrNoPurchase) ||
+			response.Submission != nil {
 			t.Errorf("response %v and error %v without a purchase, expected ErrNoPurchase", response, err)
 		}
 	}
@@ -324,7 +347,11 @@ func testStolenKeysSuspendPayments(t *testing.T, l *testLedger) {
 		return token.Response{Evaluations: []token.Evaluation{evaluation}}, err
 	}
 	w := l.openTokenWallet(addEpoch(old.keys, time.Hour))
-	w.publishTokens(1, cryptotest.Must(thief.BuyTokens(t.Context(), "1", 100, listRecipients("thief")))[0].Token, w.buyToken("new", 1).Token)
+	w.publishTokens(
+		1,
+		cryptotest.Must(thief.BuyTokens(t.Context(), "1", 100, listRecipients("thief")))[0].Token,
+		w.buyToken("new", 1).Token,
+	)
 	expectError(t, w.settleRounds(recordTokenPayments), sqlstore.ErrEpochOverdrawn)
 	expectError(t, w.RetireEpoch(t.Context(), 0, 10), nil)
 	expectError(t, w.settleRounds(recordTokenPayments), nil)
@@ -363,7 +390,11 @@ func testProvedExpiryIsFollowed(t *testing.T, l *testLedger) {
 	w := l.openTokenWallet(addEpoch(nil, time.Hour))
 	device, purchased := w.newDevice("alice"), w.buyToken("a", 10)
 	late := l.cluster.Encryptor.Encrypt(1, []protocol.Payload{purchased.EncodePayload()})[0]
-	device.Storage.SaveAttempt(t.Context(), purchased.Blinded.String(), token.Attempt{NetworkID: l.cluster.ID, Submission: late[:]})
+	device.Storage.SaveAttempt(
+		t.Context(),
+		purchased.Blinded.String(),
+		token.Attempt{NetworkID: l.cluster.ID, Submission: late[:]},
+	)
 	publishRounds := sync.OnceFunc(func() { l.cluster.PublishThrough(2) })
 	device.OnRetry = func(error) { publishRounds() }
 	waitForDevice := w.startSpending(device, purchased)

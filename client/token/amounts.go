@@ -11,7 +11,9 @@ const MaxTokenCount = 64
 
 // ErrRepeatedRecipient refuses a withdrawal in which one recipient would receive several tokens. The round would show
 // their sum, and the back end knows which accounts have withdrawn that amount.
-var ErrRepeatedRecipient = errors.New("each token needs a recipient of its own, or else their sum can identify the account")
+var ErrRepeatedRecipient = errors.New(
+	"each token needs a recipient of its own, or else their sum can identify the account",
+)
 
 // SplitAmount returns the denominations of the tokens that make up amount, the largest first.
 func (k *PublicKeys) SplitAmount(amount uint64) (denominations []uint32, err error) {

@@ -64,7 +64,12 @@ type Publication struct {
 //
 // After any error, a call with the same seed, name, amount and recipients resumes the withdrawal, also on another
 // device. Any other values make a new withdrawal. A token is never refunded: it is encrypted again after each expiry.
-func (d *Device) Withdraw(ctx context.Context, name string, amount uint64, recipients []Recipient) ([]Publication, error) {
+func (d *Device) Withdraw(
+	ctx context.Context,
+	name string,
+	amount uint64,
+	recipients []Recipient,
+) ([]Publication, error) {
 	tokens, err := d.BuyTokens(ctx, name, amount, recipients)
 	if err != nil {
 		return nil, err
@@ -73,7 +78,12 @@ func (d *Device) Withdraw(ctx context.Context, name string, amount uint64, recip
 }
 
 // BuyTokens is the first half of Withdraw.
-func (d *Device) BuyTokens(ctx context.Context, name string, amount uint64, recipients []Recipient) ([]PurchasedToken, error) {
+func (d *Device) BuyTokens(
+	ctx context.Context,
+	name string,
+	amount uint64,
+	recipients []Recipient,
+) ([]PurchasedToken, error) {
 	tokens, err := d.planTokens(name, amount, recipients)
 	if err != nil {
 		return nil, err

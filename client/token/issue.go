@@ -49,7 +49,11 @@ func (k *PrivateKeys) EvaluatePurchase(epochNumber uint32, purchase Purchase) (e
 
 // VerifyTokens reports for each of tokens whether it is valid in the given epoch, on all cores.
 // It does not know which tokens are spent.
-func (k *PrivateKeys) VerifyTokens(ctx context.Context, epochNumber uint32, tokens []Token) (isValid []bool, err error) {
+func (k *PrivateKeys) VerifyTokens(
+	ctx context.Context,
+	epochNumber uint32,
+	tokens []Token,
+) (isValid []bool, err error) {
 	epoch, isFound := k.FindEpoch(epochNumber)
 	if !isFound {
 		return nil, fmt.Errorf("the token keys lack epoch %d", epochNumber)

@@ -110,7 +110,12 @@ func (k *PublicKeys) appendEpoch(entry epochEntry) error {
 		if last := k.epochs[len(k.epochs)-1]; epoch.Number <= last.Number || !epoch.Start.After(last.Start) {
 			return fmt.Errorf("its number and start must be greater than those of epoch %d", last.Number)
 		} else if !slices.Equal(denominations, k.denominations) { // A resumed withdrawal would be split into new tokens.
-			return fmt.Errorf("the denominations are %v, expected %v as in epoch %d", denominations, k.denominations, last.Number)
+			return fmt.Errorf(
+				"the denominations are %v, expected %v as in epoch %d",
+				denominations,
+				k.denominations,
+				last.Number,
+			)
 		}
 	}
 	// Only its key tells the amount and the epoch of a token.

@@ -19,7 +19,9 @@ var (
 	ErrAttemptExpired = errors.New("expired; submitting again")
 	// ErrUnpaidOutput means that the operators have published a token, although the back end says that they have not.
 	// The wallet may have abandoned that round. Or it lies, because a token that appears twice shows whose it is.
-	ErrUnpaidOutput = errors.New("the token is published but not paid, and a second submission would link it to the account")
+	ErrUnpaidOutput = errors.New(
+		"the token is published but not paid, and a second submission would link it to the account",
+	)
 )
 
 // spendToken returns the round that has published the token.

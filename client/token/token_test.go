@@ -31,13 +31,20 @@ func generateKeys(t *testing.T, starts ...time.Duration) *PrivateKeys {
 
 // newDevice returns a device whose back end evaluates with epochNumber of signer, after alter has seen each purchase.
 func newDevice(pinned *PublicKeys, signer *PrivateKeys, epochNumber uint32, alter func(*Purchase)) *Device {
-	return &Device{Keys: pinned, Seed: Seed{1}, CallBackend: func(_ context.Context, request Request) (response Response, err error) {
-		for _, purchase := range request.Purchases {
-			alter(&purchase)
-			response.Evaluations = append(response.Evaluations, cryptotest.Must(signer.EvaluatePurchase(epochNumber, purchase)))
-		}
-		return response, nil
-	}}
+	return &Device{
+		Keys: pinned,
+		Seed: Seed{1},
+		CallBackend: func(_ context.Context, request Request) (response Response, err error) {
+			for _, purchase := range request.Purchases {
+				alter(&purchase)
+				response.Evaluations = append(
+					response.Evaluations,
+					cryptotest.Must(signer.EvaluatePurchase(epochNumber, purchase)),
+				)
+			}
+			return response, nil
+		},
+	}
 }
 
 func keepPurchase(*Purchase) {}
@@ -69,8 +76,15 @@ func TestTokenOfRelease040(t *testing.T) {
 	device.Seed = Seed(stored.Seed)
 	recipient := cryptotest.Must(NewRecipient([]byte(stored.Recipient)))
 	purchased := cryptotest.Must(device.BuyTokens(t.Context(), stored.Name, stored.Amount, []Recipient{recipient}))[0]
-	if payload := purchased.EncodePayload(); purchased.Blinded != stored.Blinded || !bytes.Equal(payload[:], stored.Payload) {
-		t.Errorf("request %s and payload %x, expected %s and %s", purchased.Blinded, payload, stored.Blinded, stored.Payload)
+	if payload := purchased.EncodePayload(); purchased.Blinded != stored.Blinded ||
+		!bytes.Equal(payload[:], stored.Payload) {
+		t.Errorf(
+			"request %s and payload %x, expected %s and %s",
+			purchased.Blinded,
+			payload,
+			stored.Blinded,
+			stored.Payload,
+		)
 	}
 	if !cryptotest.Must(keys.VerifyTokens(t.Context(), 0, []Token{DecodePayload(protocol.Payload(stored.Payload))}))[0] {
 		t.Error("the stored token is invalid")
@@ -86,7 +100,10 @@ func TestEveryByteOfATokenIsAuthenticated(t *testing.T) {
 		payload[offset] ^= 1
 		tokens = append(tokens, DecodePayload(payload))
 	}
-	if isValid := cryptotest.Must(keys.VerifyTokens(t.Context(), 0, tokens)); !isValid[0] || slices.Contains(isValid[1:], true) {
+	if isValid := cryptotest.Must(
+		keys.VerifyTokens(t.Context(), 0, tokens),
+	); !isValid[0] ||
+		slices.Contains(isValid[1:], true) {
 		t.Errorf("verdicts %v, expected only the first to be true", isValid)
 	}
 	if cryptotest.Must(keys.VerifyTokens(t.Context(), 1, tokens))[0] {

@@ -43,15 +43,34 @@ func migrateLedger(tx *transaction, keys *token.PrivateKeys) error {
 		tx.readValue(key, &purchase)
 		parts := strings.Split(key, "/") // token/ACCOUNT/AMOUNT/BLINDED
 		account, blinded := "spent/"+parts[1], parts[3]
-		execute("INSERT OR IGNORE INTO petrel_token_purchases VALUES ($1, $2, 0, $3, $4)", blinded, account, parts[2], purchase.Backup)
+		execute(
+			"INSERT OR IGNORE INTO petrel_token_purchases VALUES ($1, $2, 0, $3, $4)",
+			blinded,
+			account,
+			parts[2],
+			purchase.Backup,
+		)
 		if purchase.Latest != nil {
-			execute("INSERT OR IGNORE INTO petrel_withdrawals VALUES ($1, $2, $3)", account, "token/"+blinded, purchase.Latest.SubmissionID.String())
+			execute(
+				"INSERT OR IGNORE INTO petrel_withdrawals VALUES ($1, $2, $3)",
+				account,
+				"token/"+blinded,
+				purchase.Latest.SubmissionID.String(),
+			)
 		}
 	}
 	execute("INSERT INTO petrel_token_epochs VALUES (0, $1, 0)", epoch.ID.String())
-	execute("INSERT INTO petrel_token_totals VALUES (0, 0, $1, $2)", tx.addToCounter(chargedCoinsKey, 0), tx.addToCounter(paidCoinsKey, 0))
-	execute("INSERT INTO petrel_spent_tokens SELECT 0, unhex(substr(key, 13, 32)) FROM records WHERE key GLOB 'spent-token/*'")
-	execute("DELETE FROM records WHERE key GLOB 'token/*' OR key GLOB 'spent-token/*'; DROP INDEX IF EXISTS token_requests")
+	execute(
+		"INSERT INTO petrel_token_totals VALUES (0, 0, $1, $2)",
+		tx.addToCounter(chargedCoinsKey, 0),
+		tx.addToCounter(paidCoinsKey, 0),
+	)
+	execute(
+		"INSERT INTO petrel_spent_tokens SELECT 0, unhex(substr(key, 13, 32)) FROM records WHERE key GLOB 'spent-token/*'",
+	)
+	execute(
+		"DELETE FROM records WHERE key GLOB 'token/*' OR key GLOB 'spent-token/*'; DROP INDEX IF EXISTS token_requests",
+	)
 	return nil
 }
 

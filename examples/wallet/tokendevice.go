@@ -58,7 +58,11 @@ func (d device) openTokenDevice(ctx context.Context) (*token.Device, error) {
 
 func parseSeed(text []byte) (token.Seed, error) {
 	var value protocol.Hash
-	if text, _, err := transform.Bytes(unicode.BOMOverride(transform.Nop), text); err != nil || value.UnmarshalText(text) != nil {
+	if text, _, err := transform.Bytes(
+		unicode.BOMOverride(transform.Nop),
+		text,
+	); err != nil ||
+		value.UnmarshalText(text) != nil {
 		return token.Seed{}, errors.New("expected a file with 64 hexadecimal digits")
 	}
 	return token.Seed(value), nil

@@ -29,8 +29,12 @@ func testTokensOfRelease040(t *testing.T, executable string) {
 	w.startProcess(t, "withdraw -data device -id 1 -to carol -amount 100"+flags).WaitForOutput("published in round 3")
 	recovery := w.startProcess(t, "recover -data new-phone"+flags)
 	recovery.WaitForMatch("(?s)1 unfinished withdrawals.*receipt for")
-	d := w.newDevice(t, service{url: backend.url, login: "alice"}).newTokenDevice(w.readPublicKeys("keys"), token.Seed{31: 7})
-	spent := cluster.Encryptor.Encrypt(1, []protocol.Payload{requireValue(buyToken(t, d, "1", "carol", 100)).EncodePayload()})
+	d := w.newDevice(t, service{url: backend.url, login: "alice"}).
+		newTokenDevice(w.readPublicKeys("keys"), token.Seed{31: 7})
+	spent := cluster.Encryptor.Encrypt(
+		1,
+		[]protocol.Payload{requireValue(buyToken(t, d, "1", "carol", 100)).EncodePayload()},
+	)
 	requireSuccess(protocol.AuthorizeSubmissions(cluster.ID, spent, cluster.IssuerKey))
 	cluster.AddSubmissions(spent)
 	cluster.PublishRound()
@@ -49,7 +53,9 @@ func testRotationAndRetirement(t *testing.T, executable string) {
 		w.startProcess(t, "rotate -data keys -start "+start.Format(time.RFC3339)).WaitForExit(0)
 	}
 	_, backend := w.startServers(t, "-token-keys keys/private.json", map[string]int{"alice": 200})
-	requireValue(buyToken(t, w.newTokenDevice(t, service{url: backend.url, login: "alice"}, firstKeys), "1", "unspent", 10))
+	requireValue(
+		buyToken(t, w.newTokenDevice(t, service{url: backend.url, login: "alice"}, firstKeys), "1", "unspent", 10),
+	)
 	time.Sleep(time.Until(start))
 
 	const withdraw = "withdraw -data device -token-keys keys/public.json -seed seed -token alice -id 2 -backend "

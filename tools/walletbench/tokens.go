@@ -104,7 +104,12 @@ func openTokenPayer(ctx context.Context, outbox *sqlstore.Outbox) (sqlstore.PayF
 		for index, payment := range batch.Payments {
 			accounts[index], amounts[index] = hex.EncodeToString(payment.Recipient[:20]), payment.Amount
 		}
-		_, err := tx.ExecContext(ctx, "INSERT INTO entries SELECT * FROM unnest($1::text[], $2::integer[])", accounts, amounts)
+		_, err := tx.ExecContext(
+			ctx,
+			"INSERT INTO entries SELECT * FROM unnest($1::text[], $2::integer[])",
+			accounts,
+			amounts,
+		)
 		return err
 	}), err
 }

@@ -103,7 +103,11 @@ type storedPurchase struct {
 }
 
 // readPurchases returns the valid purchases of the encoded list blindedElements, by that element.
-func (t *TokenStore) readPurchases(ctx context.Context, tx *sql.Tx, blindedElements string) (map[string]storedPurchase, error) {
+func (t *TokenStore) readPurchases(
+	ctx context.Context,
+	tx *sql.Tx,
+	blindedElements string,
+) (map[string]storedPurchase, error) {
 	purchases := map[string]storedPurchase{}
 	_, err := queryRows(ctx, tx, func(rows *sql.Rows) (blinded string, err error) {
 		var row storedPurchase
@@ -118,7 +122,11 @@ func (t *TokenStore) readPurchases(ctx context.Context, tx *sql.Tx, blindedEleme
 
 // sellTokens evaluates a repeated purchase only with the epoch and the amount of its debit. Any other key would make a
 // new coin.
-func (b *TokenBackend) sellTokens(ctx context.Context, account string, request token.Request) ([]token.Evaluation, error) {
+func (b *TokenBackend) sellTokens(
+	ctx context.Context,
+	account string,
+	request token.Request,
+) ([]token.Evaluation, error) {
 	if err := b.keys.CheckPurchases(request.Purchases); err != nil {
 		return nil, err
 	}
@@ -161,7 +169,11 @@ func (b *TokenBackend) recordPurchases(
 	if err != nil {
 		return nil, err
 	}
-	stored, err := b.readPurchases(ctx, tx, encodeList(purchases, func(p token.Purchase) string { return p.Blinded.String() }))
+	stored, err := b.readPurchases(
+		ctx,
+		tx,
+		encodeList(purchases, func(p token.Purchase) string { return p.Blinded.String() }),
+	)
 	if err != nil {
 		return nil, err
 	}
@@ -205,7 +217,11 @@ func (b *TokenBackend) registerEpoch(ctx context.Context, tx *sql.Tx, epoch toke
 }
 
 // authorizeAttempt returns a refusal as a value if the device should go on asking for the outcome.
-func (b *TokenBackend) authorizeAttempt(ctx context.Context, account string, request token.Request) (token.Response, error) {
+func (b *TokenBackend) authorizeAttempt(
+	ctx context.Context,
+	account string,
+	request token.Request,
+) (token.Response, error) {
 	networkID := request.Attempt.NetworkID
 	submission, err := protocol.ParseSubmission(slices.Clone(request.Attempt.Submission))
 	if err != nil {
@@ -228,8 +244,16 @@ func (b *TokenBackend) authorizeAttempt(ctx context.Context, account string, req
 }
 
 // checkPurchasesExist is the DebitFunc of submissions, which the purchase has paid for.
-func (t *TokenStore) checkPurchasesExist(ctx context.Context, tx *sql.Tx, charges []payout.Charge) (map[string]error, error) {
-	stored, err := t.readPurchases(ctx, tx, encodeList(charges, func(charge payout.Charge) string { return charge.Details.(string) }))
+func (t *TokenStore) checkPurchasesExist(
+	ctx context.Context,
+	tx *sql.Tx,
+	charges []payout.Charge,
+) (map[string]error, error) {
+	stored, err := t.readPurchases(
+		ctx,
+		tx,
+		encodeList(charges, func(charge payout.Charge) string { return charge.Details.(string) }),
+	)
 	refusals := map[string]error{}
 	for _, charge := range charges {
 		if row, isValid := stored[charge.Details.(string)]; !isValid || row.account != charge.Account {

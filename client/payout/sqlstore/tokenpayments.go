@@ -15,7 +15,9 @@ import (
 )
 
 // ErrEpochOverdrawn means that the valid tokens of an epoch are worth more than it has sold.
-var ErrEpochOverdrawn = errors.New("an epoch would pay more than it has sold, so its keys are stolen or the store has lost sales")
+var ErrEpochOverdrawn = errors.New(
+	"an epoch would pay more than it has sold, so its keys are stolen or the store has lost sales",
+)
 
 // spentIDSize is the number of bytes of an authenticator that identify a spent token. They are pseudorandom.
 const spentIDSize = 16
@@ -83,7 +85,11 @@ func (t *TokenStore) WrapPayFunc(pay TokenPayFunc) PayFunc {
 
 // verifyOutputs returns the valid tokens, with their copies. A token names no epoch, so it tries each of epochs in
 // turn.
-func (t *TokenStore) verifyOutputs(ctx context.Context, epochs []EpochTotals, outputs []client.Output) (valid []TokenPayment, err error) {
+func (t *TokenStore) verifyOutputs(
+	ctx context.Context,
+	epochs []EpochTotals,
+	outputs []client.Output,
+) (valid []TokenPayment, err error) {
 	tokens, ids := make([]token.Token, len(outputs)), make([]client.OutputID, len(outputs))
 	for index, output := range outputs {
 		tokens[index], ids[index] = token.DecodePayload(protocol.Payload(output.Payload)), output.OutputID
@@ -110,13 +116,20 @@ func (t *TokenStore) verifyOutputs(ctx context.Context, epochs []EpochTotals, ou
 
 // markSpent returns the first copy of each token that was not spent. It waits for any other transaction that has marked
 // one.
-func (t *TokenStore) markSpent(ctx context.Context, tx *sql.Tx, valid []TokenPayment) (unspent []TokenPayment, err error) {
+func (t *TokenStore) markSpent(
+	ctx context.Context,
+	tx *sql.Tx,
+	valid []TokenPayment,
+) (unspent []TokenPayment, err error) {
 	if len(valid) == 0 {
 		return nil, nil
 	}
 	// All transactions insert in one order, so that their waits form no cycle.
 	sorted := slices.SortedFunc(slices.Values(valid), func(a, b TokenPayment) int { return strings.Compare(a.ID, b.ID) })
-	rows := encodeList(sorted, func(payment TokenPayment) []string { return []string{fmt.Sprint(payment.Epoch), payment.ID} })
+	rows := encodeList(
+		sorted,
+		func(payment TokenPayment) []string { return []string{fmt.Sprint(payment.Epoch), payment.ID} },
+	)
 	dialect, isNew := t.store.dialect, make(map[string]bool, len(valid))
 	inserted, err := queryRows(ctx, tx, scanBytes, "INSERT INTO petrel_spent_tokens SELECT CAST(value->>0 AS BIGINT), "+
 		dialect.formatBytesColumn(1)+" FROM "+dialect.listedRows+" WHERE true ON CONFLICT DO NOTHING RETURNING token", rows)

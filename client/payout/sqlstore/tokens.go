@@ -30,7 +30,12 @@ const totalShardCount = 64
 
 // tokenSchema is described in journal/tokens.md.
 var tokenSchema = []relation{
-	{"TABLE", "petrel_token_epochs", "(epoch BIGINT PRIMARY KEY, id TEXT NOT NULL UNIQUE, is_retired INTEGER NOT NULL)", ""},
+	{
+		"TABLE",
+		"petrel_token_epochs",
+		"(epoch BIGINT PRIMARY KEY, id TEXT NOT NULL UNIQUE, is_retired INTEGER NOT NULL)",
+		"",
+	},
 	{"TABLE", "petrel_token_totals", `(epoch BIGINT NOT NULL, shard INTEGER NOT NULL, sold BIGINT NOT NULL,
 		paid BIGINT NOT NULL, PRIMARY KEY (epoch, shard))`, ""},
 	{"TABLE", "petrel_token_purchases", `(blinded TEXT PRIMARY KEY, account TEXT NOT NULL, epoch BIGINT NOT NULL,

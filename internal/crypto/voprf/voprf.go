@@ -98,7 +98,8 @@ func BlindInput(input []byte, encodedBlind [32]byte) (Request, error) {
 	if err != nil {
 		return Request{}, err
 	}
-	state, request, err := oprf.NewVerifiableClient(suite, anyKey).DeterministicBlind([][]byte{input}, []oprf.Blind{blind})
+	state, request, err := oprf.NewVerifiableClient(suite, anyKey).
+		DeterministicBlind([][]byte{input}, []oprf.Blind{blind})
 	if err != nil {
 		return Request{}, err
 	}

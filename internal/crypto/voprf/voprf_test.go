@@ -28,7 +28,10 @@ func TestRFC9497Vectors(t *testing.T) {
 			Proof                                                   struct{ Proof string }
 		}
 	}
-	if err := json.Unmarshal(cryptotest.Must(os.ReadFile(filepath.Join(directory, "rfc9497.json"))), &suites); err != nil {
+	if err := json.Unmarshal(
+		cryptotest.Must(os.ReadFile(filepath.Join(directory, "rfc9497.json"))),
+		&suites,
+	); err != nil {
 		t.Fatal(err)
 	}
 	checkedCount := 0

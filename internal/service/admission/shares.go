@@ -76,7 +76,12 @@ func listIssuerNumbers(candidates []*candidate) (numbers []uint16) {
 
 // limitByShares lowers capacities, which has an entry for each issuer number, to what a limit leaves that issuer.
 // usedCount of the limit's rows are taken, countsByIssuer of them by each issuer, and freeCount are left.
-func limitByShares(capacities []int, settings protocol.Settings, countsByIssuer map[protocol.PublicKey]int, usedCount, freeCount int) {
+func limitByShares(
+	capacities []int,
+	settings protocol.Settings,
+	countsByIssuer map[protocol.PublicKey]int,
+	usedCount, freeCount int,
+) {
 	share := min(usedCount+freeCount, settings.MaxRoundSize) / (reservedShareDivisor * countSenders(settings))
 	reserves, totalReserve := make([]int, len(capacities)), 0
 	for number, issuer := range settings.Issuers {

@@ -35,7 +35,10 @@ func (c sharedCluster) generateSecondIssuers(label uint64, count int) []*protoco
 
 func (c sharedCluster) waitForCount(label uint64, count int) {
 	c.waitUntil("every operator's count", func() bool {
-		return !slices.ContainsFunc([]int{1, 2, 3}, func(operator int) bool { return c.getNode(operator).CountSubmissions(label) != count })
+		return !slices.ContainsFunc(
+			[]int{1, 2, 3},
+			func(operator int) bool { return c.getNode(operator).CountSubmissions(label) != count },
+		)
 	})
 }
 
@@ -61,7 +64,10 @@ func TestUsedShareReservesNothing(t *testing.T) {
 		t.Fatalf("results %v, expected 3 receipts", counts)
 	}
 	c.waitForCount(1, 7)
-	if counts, _ := c.submitToWorker(worker, c.network.GenerateSubmissions(1, 75)...); counts[codeReceipt] != 70 || counts[wire.CodeRoundFull] != 5 {
+	if counts, _ := c.submitToWorker(
+		worker,
+		c.network.GenerateSubmissions(1, 75)...); counts[codeReceipt] != 70 ||
+		counts[wire.CodeRoundFull] != 5 {
 		t.Errorf("results %v, expected 70 receipts, which leave 3 rows of the other share", counts)
 	}
 	c.checkSubmit(1, codeReceipt, c.generateSecondIssuers(1, 3)...)

@@ -66,5 +66,6 @@ async function serveWallet(port) {
 
 if (command === "add-epoch" && values.length === 1) addEpoch(values[0]);
 else if (command === "serve" && values.length === 1) await serveWallet(Number(values[0]));
-else if (command === "retire" && values.length === 2) await (await openStores()).tokens.retireEpoch(...values.map(Number));
+else if (command === "retire" && values.length === 2)
+  await (await openStores()).tokens.retireEpoch(...values.map(Number));
 else throw new Error("usage: node token-wallet.js add-epoch START | serve PORT | retire EPOCH FORFEIT");

@@ -6,7 +6,14 @@ import { bytesToNumberLE } from "@noble/curves/utils.js";
 import { bytesToHex, hexToBytes } from "@noble/hashes/utils.js";
 import { Issuer } from "../dist/index.js";
 import { FileStore, NativeTokenKeys } from "../dist/node/index.js";
-import { encodePayload, PrivateTokenKeys, PublicTokenKeys, TokenDevice, TokenStore, trimPadding } from "../dist/token/index.js";
+import {
+  encodePayload,
+  PrivateTokenKeys,
+  PublicTokenKeys,
+  TokenDevice,
+  TokenStore,
+  trimPadding,
+} from "../dist/token/index.js";
 import { blindInput, voprf } from "../dist/token/voprf.js";
 import { petrelPath, repositoryDirectory } from "./support/cluster.js";
 import { addEntry, testOutboxOnEachDatabase } from "./support/ledger.js";
@@ -24,14 +31,17 @@ function addEpoch(keys, ageHours) {
 
 /** Returns a device whose back end evaluates with `epochNumber` of `signer`, after `changes` to each purchase. */
 function createUnchargedDevice(pinned, signer, epochNumber, changes = {}, options = {}) {
-  const evaluatePurchase = (purchase) => signer.evaluatePurchase(signer.findEpoch(epochNumber), { ...purchase, ...changes });
+  const evaluatePurchase = (purchase) =>
+    signer.evaluatePurchase(signer.findEpoch(epochNumber), { ...purchase, ...changes });
   const callBackend = async ({ purchases }) => ({ evaluations: await Promise.all(purchases.map(evaluatePurchase)) });
   return new TokenDevice({ keys: new PublicTokenKeys(pinned.encodePublicKeys()), seed: SEED, callBackend, ...options });
 }
 
 test("the vectors of RFC 9497", { skip: !PETREL_VECTORS_DIR && "PETREL_VECTORS_DIR is not set" }, () => {
   const suites = JSON.parse(readFileSync(join(PETREL_VECTORS_DIR, "rfc9497.json")));
-  const { skSm, pkSm, vectors } = suites.find(({ identifier, mode }) => identifier === "ristretto255-SHA512" && mode === 1);
+  const { skSm, pkSm, vectors } = suites.find(
+    ({ identifier, mode }) => identifier === "ristretto255-SHA512" && mode === 1,
+  );
   for (const vector of vectors.slice(0, 2)) {
     const { blinded, finalizeOutput } = blindInput(hexToBytes(vector.Input), bytesToNumberLE(hexToBytes(vector.Blind)));
     assert.equal(blinded, vector.BlindedElement);
@@ -52,14 +62,22 @@ test("both implementations of the keys accept only an unchanged token, and outla
   const keys = addEpoch(addEpoch(undefined, 1), -1);
   const native = new NativeTokenKeys(keys.encodePrivateKeys(), { executable: petrelPath });
   const [token] = await createUnchargedDevice(keys, native, 0).buyTokens("1", 10, ["carol"]);
-  const changed = [0, 63, 67, 68, 99, 100, 163].map((offset) => encodePayload(token).with(offset, encodePayload(token)[offset] ^ 1));
+  const changed = [0, 63, 67, 68, 99, 100, 163].map((offset) =>
+    encodePayload(token).with(offset, encodePayload(token)[offset] ^ 1),
+  );
   const payloads = [encodePayload(token), encodePayload({ ...token, amount: 100 }), ...changed];
   const interrupted = native.verifyPayloads(keys.epochs[0], Array(10_000).fill(payloads[0]));
   native.close();
   await assert.rejects(interrupted, { name: "LocalError" });
   for (const verifier of [keys, native]) {
-    assert.deepEqual(await verifier.verifyPayloads(keys.epochs[0], payloads), payloads.map((_, index) => index === 0));
-    assert.deepEqual(await verifier.verifyPayloads(keys.epochs[1], payloads), payloads.map(() => false));
+    assert.deepEqual(
+      await verifier.verifyPayloads(keys.epochs[0], payloads),
+      payloads.map((_, index) => index === 0),
+    );
+    assert.deepEqual(
+      await verifier.verifyPayloads(keys.epochs[1], payloads),
+      payloads.map(() => false),
+    );
   }
 });
 
@@ -68,52 +86,98 @@ test("the back end cannot choose the key", async () => {
   let otherBackup;
   const callBackend = async ({ purchases }) => void (otherBackup = purchases[0].backup);
   await assert.rejects(createUnchargedDevice(keys, keys, 0, {}, { callBackend }).buyTokens("2", 10, ["carol"]));
-  for (const parameters of [[[48, 1].reduce(addEpoch, undefined), 1], [keys, 0], [keys, 2], [keys, 1, { amount: 100 }], [keys, 1, { backup: otherBackup }]]) {
-    await assert.rejects(createUnchargedDevice(keys, ...parameters).buyTokens("1", 10, ["carol"]), { code: "wrong_key" });
+  for (const parameters of [
+    [[48, 1].reduce(addEpoch, undefined), 1],
+    [keys, 0],
+    [keys, 2],
+    [keys, 1, { amount: 100 }],
+    [keys, 1, { backup: otherBackup }],
+  ]) {
+    await assert.rejects(createUnchargedDevice(keys, ...parameters).buyTokens("1", 10, ["carol"]), {
+      code: "wrong_key",
+    });
   }
 });
 
 test("amounts, recipients and key files", async () => {
   const keys = addEpoch(addEpoch(undefined, 2), 1);
   assert.deepEqual(keys.splitAmount(213), [100, 100, 10, 1, 1, 1]);
-  for (const amount of [0, 6401, 1.5, "1", NaN]) assert.throws(() => keys.splitAmount(amount), { name: "VerificationError" });
-  await assert.rejects(createUnchargedDevice(keys, keys, 1).buyTokens("1", 21, ["a", "b"]), { code: "repeated_recipient" });
+  for (const amount of [0, 6401, 1.5, "1", NaN])
+    assert.throws(() => keys.splitAmount(amount), { name: "VerificationError" });
+  await assert.rejects(createUnchargedDevice(keys, keys, 1).buyTokens("1", 21, ["a", "b"]), {
+    code: "repeated_recipient",
+  });
   await assert.rejects(createUnchargedDevice(keys, keys, 1).buyTokens("1", 21, "abc"), /must be a non-empty array/);
-  const [first, second] = await createUnchargedDevice(keys, keys, 1, {}, { allowRepeatedRecipient: true }).buyTokens("1", 20, ["a"]);
+  const [first, second] = await createUnchargedDevice(keys, keys, 1, {}, { allowRepeatedRecipient: true }).buyTokens(
+    "1",
+    20,
+    ["a"],
+  );
   assert.notDeepEqual(first.serial, second.serial);
 
   const text = keys.encodePrivateKeys();
-  assert.equal(new PrivateTokenKeys(`\ufeff${text.replaceAll("\n", "\r\n")}`).encodePublicKeys(), keys.encodePublicKeys());
+  assert.equal(
+    new PrivateTokenKeys(`\ufeff${text.replaceAll("\n", "\r\n")}`).encodePublicKeys(),
+    keys.encodePublicKeys(),
+  );
   assert.throws(() => new PublicTokenKeys(text), /expected public keys/);
   const [one, ten, , later] = text.match(/[0-9a-f]{64}/g);
   for (const [invalid, pattern] of [
-    [keys.encodePublicKeys(), /expected private keys/], ["{}", /no epoch/], [text.replace(ten, one), /key of another/],
-    [text.replace(later, one), /key of another/], [text.replace(one, "0".repeat(64)), /invalid key/],
-    [text.replace(one, `${one}x`), /must be an object/], [text.replace('"100"', '"50"'), /the denominations are/],
+    [keys.encodePublicKeys(), /expected private keys/],
+    ["{}", /no epoch/],
+    [text.replace(ten, one), /key of another/],
+    [text.replace(later, one), /key of another/],
+    [text.replace(one, "0".repeat(64)), /invalid key/],
+    [text.replace(one, `${one}x`), /must be an object/],
+    [text.replace('"100"', '"50"'), /the denominations are/],
   ]) {
-    assert.throws(() => new PrivateTokenKeys(invalid), ({ message }) => pattern.test(message) && !message.includes(one.slice(0, 16)));
+    assert.throws(
+      () => new PrivateTokenKeys(invalid),
+      ({ message }) => pattern.test(message) && !message.includes(one.slice(0, 16)),
+    );
   }
 });
 
 /** One process of a wallet with tokens. */
 async function openWallet({ t, store, net, database, runWorker }, keys) {
-  const tokens = await TokenStore.open(store, new NativeTokenKeys(keys.encodePrivateKeys(), { executable: petrelPath }));
-  const backend = tokens.createBackend(new Issuer(net.createClient(), net.issuerKey), async (query, account, amount) => {
-    if (account === "empty") throw new Error("insufficient funds");
-    return account === "mistaken" ? false : addEntry(query, `debit ${account} ${amount}`);
-  });
+  const tokens = await TokenStore.open(
+    store,
+    new NativeTokenKeys(keys.encodePrivateKeys(), { executable: petrelPath }),
+  );
+  const backend = tokens.createBackend(
+    new Issuer(net.createClient(), net.issuerKey),
+    async (query, account, amount) => {
+      if (account === "empty") throw new Error("insufficient funds");
+      return account === "mistaken" ? false : addEntry(query, `debit ${account} ${amount}`);
+    },
+  );
   const directory = await createTemporaryDirectory(t);
-  const createDevice = (account = "alice", options = {}) => new TokenDevice({
-    client: net.createClient(), keys, seed: SEED, store: new FileStore(join(directory, `${Math.random()}`)), pollIntervalMs: 20,
-    callBackend: (request) => backend.handleRequest(account, JSON.parse(JSON.stringify(request))), ...options,
-  });
+  const createDevice = (account = "alice", options = {}) =>
+    new TokenDevice({
+      client: net.createClient(),
+      keys,
+      seed: SEED,
+      store: new FileStore(join(directory, `${Math.random()}`)),
+      pollIntervalMs: 20,
+      callBackend: (request) => backend.handleRequest(account, JSON.parse(JSON.stringify(request))),
+      ...options,
+    });
   const counts = { invalidCount: 0, repeatedCount: 0 };
-  const payDue = () => store.payDue(tokens.wrapPayFunction(async (query, batch) => {
-    for (const name of Object.keys(counts)) counts[name] += batch[name];
-    for (const { recipient, amount } of batch.payments) await addEntry(query, `pay ${Buffer.from(trimPadding(recipient))} ${amount}`);
-  }));
+  const payDue = () =>
+    store.payDue(
+      tokens.wrapPayFunction(async (query, batch) => {
+        for (const name of Object.keys(counts)) counts[name] += batch[name];
+        for (const { recipient, amount } of batch.payments)
+          await addEntry(query, `pay ${Buffer.from(trimPadding(recipient))} ${amount}`);
+      }),
+    );
   return {
-    keys, tokens, backend, counts, createDevice, payDue,
+    keys,
+    tokens,
+    backend,
+    counts,
+    createDevice,
+    payDue,
     buyToken: async (recipient, amount) => (await createDevice().buyTokens("1", amount, [recipient]))[0],
     /** Resolves once each token has a receipt. */
     async startSpending(purchased, options) {
@@ -127,7 +191,8 @@ async function openWallet({ t, store, net, database, runWorker }, keys) {
     /** Submits as another issuer could, without any charge. */
     async submitTokens(purchased) {
       const client = net.createClient();
-      for (const token of purchased) await client.submit(client.authorize(client.encrypt(encodePayload(token), 1), net.issuerKey));
+      for (const token of purchased)
+        await client.submit(client.authorize(client.encrypt(encodePayload(token), 1), net.issuerKey));
     },
     async settleRound() {
       const { round } = await net.publishRound();
@@ -136,9 +201,13 @@ async function openWallet({ t, store, net, database, runWorker }, keys) {
       await runWorker(round, { usesTokens: true }).finally(() => (store.payDue = original));
       await payDue();
     },
-    countRows: async (table) => Number((await database.runTransaction((query) => query(`SELECT count(*) AS n FROM ${table}`)))[0].n),
+    countRows: async (table) =>
+      Number((await database.runTransaction((query) => query(`SELECT count(*) AS n FROM ${table}`)))[0].n),
     async expectBooks(totals, entries) {
-      assert.deepEqual((await tokens.listTotals()).map(({ soldAmount, paidAmount }) => `${soldAmount}/${paidAmount}`), totals);
+      assert.deepEqual(
+        (await tokens.listTotals()).map(({ soldAmount, paidAmount }) => `${soldAmount}/${paidAmount}`),
+        totals,
+      );
       const rows = await database.runTransaction((query) => query("SELECT entry FROM entries"));
       assert.deepEqual(rows.map(({ entry }) => entry).sort(), entries);
     },
@@ -150,12 +219,26 @@ testOutboxOnEachDatabase("tokens", {
     const wallet = await openWallet(ledger, addEpoch(undefined, 1));
     const tokens = await wallet.createDevice().buyTokens("1", 111, ["a", "b", "c"]);
     const { publications } = await wallet.startSpending(tokens);
-    await wallet.submitTokens([tokens[0], { ...tokens[0], recipient: tokens[1].recipient }, { ...tokens[2], amount: 100 }]);
+    await wallet.submitTokens([
+      tokens[0],
+      { ...tokens[0], recipient: tokens[1].recipient },
+      { ...tokens[2], amount: 100 },
+    ]);
     await wallet.settleRound();
-    assert.deepEqual((await publications).map(({ amount, round }) => [amount, round]), [[100, 1], [10, 1], [1, 1]]);
+    assert.deepEqual(
+      (await publications).map(({ amount, round }) => [amount, round]),
+      [
+        [100, 1],
+        [10, 1],
+        [1, 1],
+      ],
+    );
     await wallet.submitTokens([tokens[1]]);
     await wallet.settleRound();
-    assert.deepEqual([wallet.counts, await wallet.countRows("petrel_charges")], [{ invalidCount: 2, repeatedCount: 2 }, 3]);
+    assert.deepEqual(
+      [wallet.counts, await wallet.countRows("petrel_charges")],
+      [{ invalidCount: 2, repeatedCount: 2 }, 3],
+    );
     assert.equal(await ledger.store.purgeCharges(0), 3);
     await wallet.createDevice().withdraw("1", 111, ["a", "b", "c"]);
     assert.deepEqual(await wallet.createDevice().recoverTokens(), { tokens: [], otherSeedCount: 0 });
@@ -171,8 +254,13 @@ testOutboxOnEachDatabase("tokens", {
     await assert.rejects(buyTokens("savings"), { code: "other_account" });
     const cheap = { amount: 1, blinded: wallet.keys.epochs[0].publicKeys[1], backup: "00".repeat(284) };
     for (const purchases of [
-      [{ ...cheap, blinded, amount: 100 }], [cheap, { ...cheap, amount: 100 }], [cheap, { ...cheap, blinded: cheap.blinded.toUpperCase() }],
-      [{ ...cheap, amount: 7 }], [{ ...cheap, blinded: "00".repeat(32) }], [{ ...cheap, backup: "" }], [],
+      [{ ...cheap, blinded, amount: 100 }],
+      [cheap, { ...cheap, amount: 100 }],
+      [cheap, { ...cheap, blinded: cheap.blinded.toUpperCase() }],
+      [{ ...cheap, amount: 7 }],
+      [{ ...cheap, blinded: "00".repeat(32) }],
+      [{ ...cheap, backup: "" }],
+      [],
     ]) {
       const request = { operation: "purchase", epoch_id: wallet.keys.epochs[0].id, purchases };
       await assert.rejects(wallet.backend.handleRequest("alice", request), { name: "VerificationError" });
@@ -193,12 +281,17 @@ testOutboxOnEachDatabase("tokens", {
     const old = await openWallet(ledger, addEpoch(undefined, 48));
     const [spent, forfeited] = [await old.buyToken("spent", 100), await old.buyToken("forfeited", 1)];
     const wallet = await openWallet(ledger, addEpoch(old.keys, 1));
-    await assert.rejects(wallet.createDevice("alice", { keys: old.keys }).buyTokens("1", 10, ["late"]), { code: "epoch_not_on_sale" });
+    await assert.rejects(wallet.createDevice("alice", { keys: old.keys }).buyTokens("1", 10, ["late"]), {
+      code: "epoch_not_on_sale",
+    });
     assert.deepEqual(await wallet.buyToken("spent", 100), spent);
     await wallet.buyToken("new", 10);
     const { tokens } = await wallet.createDevice().recoverTokens();
     const { publications } = await wallet.startSpending(tokens.filter(({ amount }) => amount !== 1));
-    await assert.rejects(old.settleRound(), ({ code, cause }) => code === "payments_suspended" && cause.code === "missing_keys");
+    await assert.rejects(
+      old.settleRound(),
+      ({ code, cause }) => code === "payments_suspended" && cause.code === "missing_keys",
+    );
     await assert.rejects(openWallet(ledger, old.keys), { code: "missing_keys" });
     assert.equal(await wallet.countRows("petrel_outbox_ranges"), 1);
     await Promise.all([wallet.payDue(), publications]);
@@ -206,14 +299,21 @@ testOutboxOnEachDatabase("tokens", {
     await assert.rejects(wallet.tokens.retireEpoch(0), /maxForfeitedAmount/);
     await assert.rejects(wallet.tokens.retireEpoch(1, 1000), /current epoch/);
     await wallet.tokens.retireEpoch(0, 1);
-    for (const table of ["petrel_spent_tokens", "petrel_withdrawals", "petrel_token_purchases WHERE backup IS NOT NULL"]) {
+    for (const table of [
+      "petrel_spent_tokens",
+      "petrel_withdrawals",
+      "petrel_token_purchases WHERE backup IS NOT NULL",
+    ]) {
       assert.equal(await wallet.countRows(table), 1);
     }
     await wallet.submitTokens([spent, forfeited]);
     await wallet.settleRound();
     await assert.rejects(wallet.buyToken("spent", 100), { code: "epoch_retired" });
     await assert.rejects(old.buyToken("unpayable", 100), { code: "epoch_retired" });
-    await wallet.expectBooks(["10/10", "101/100"], ["debit alice 1", "debit alice 10", "debit alice 100", "pay new 10", "pay spent 100"]);
+    await wallet.expectBooks(
+      ["10/10", "101/100"],
+      ["debit alice 1", "debit alice 10", "debit alice 100", "pay new 10", "pay spent 100"],
+    );
   },
 
   async "stolen keys suspend the payments"(ledger) {

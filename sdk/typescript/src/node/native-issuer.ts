@@ -51,15 +51,19 @@ export class NativeIssuer extends Issuer {
   }
 
   #sendBatches(): void {
-    for (const batch of this.#waitingBatches.splice(0, MAX_SENT_BATCHES - this.#sentBatchCount)) void this.#signBatch(batch);
+    for (const batch of this.#waitingBatches.splice(0, MAX_SENT_BATCHES - this.#sentBatchCount))
+      void this.#signBatch(batch);
   }
 
   async #signBatch({ scope, calls }: Batch): Promise<void> {
     this.#sentBatchCount++;
     try {
       const data = [this.#seed, ...calls.map(({ submission }) => submission)];
-      const [{ failures }, signatures] =
-        await this.#service.callCommand<{ failures: Record<number, string> }>(scope, data, calls.length * SIGNATURE_SIZE);
+      const [{ failures }, signatures] = await this.#service.callCommand<{ failures: Record<number, string> }>(
+        scope,
+        data,
+        calls.length * SIGNATURE_SIZE,
+      );
       calls.forEach(({ resolve, reject }, index) => {
         if (index in failures) reject(new VerificationError(failures[index]));
         else resolve(signatures.subarray(index * SIGNATURE_SIZE, (index + 1) * SIGNATURE_SIZE));

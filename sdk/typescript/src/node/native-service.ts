@@ -24,7 +24,11 @@ export class NativeService {
   ) {}
 
   /** The answer's data must have `expectedSize` bytes. */
-  async callCommand<Message>(request: object, data: Uint8Array[], expectedSize: number): Promise<[Message, data: Uint8Array]> {
+  async callCommand<Message>(
+    request: object,
+    data: Uint8Array[],
+    expectedSize: number,
+  ): Promise<[Message, data: Uint8Array]> {
     try {
       this.#child ??= this.#startChild();
       this.#child.sendRequest(request, data);
@@ -41,12 +45,14 @@ export class NativeService {
 
   #startChild(): NativeProcess {
     const child = new NativeProcess(this.executable, this.command);
-    void this.#readAnswers(child).catch(String).then((cause) => {
-      child.stopProcess();
-      this.#child = undefined;
-      const error = new LocalError(`${this.executable} has stopped ${this.activity}: ${cause}\n${child.log}`.trim());
-      for (const { reject } of this.#calls.splice(0)) reject(error);
-    });
+    void this.#readAnswers(child)
+      .catch(String)
+      .then((cause) => {
+        child.stopProcess();
+        this.#child = undefined;
+        const error = new LocalError(`${this.executable} has stopped ${this.activity}: ${cause}\n${child.log}`.trim());
+        for (const { reject } of this.#calls.splice(0)) reject(error);
+      });
     return child;
   }
 

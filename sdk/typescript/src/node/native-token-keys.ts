@@ -23,12 +23,20 @@ export class NativeTokenKeys extends PrivateTokenKeys {
   }
 
   override async evaluatePurchase(epoch: Epoch, purchase: Purchase): Promise<Evaluation> {
-    const [evaluation] = await this.#service.callCommand<Evaluation>({ keys: this.encodePrivateKeys([epoch]), purchase }, [], 0);
+    const [evaluation] = await this.#service.callCommand<Evaluation>(
+      { keys: this.encodePrivateKeys([epoch]), purchase },
+      [],
+      0,
+    );
     return evaluation;
   }
 
   override async verifyPayloads(epoch: Epoch, payloads: readonly Uint8Array[]): Promise<boolean[]> {
-    const [, verdicts] = await this.#service.callCommand({ keys: this.encodePrivateKeys([epoch]) }, [...payloads], payloads.length);
+    const [, verdicts] = await this.#service.callCommand(
+      { keys: this.encodePrivateKeys([epoch]) },
+      [...payloads],
+      payloads.length,
+    );
     return Array.from(verdicts, (verdict) => verdict === 1);
   }
 }

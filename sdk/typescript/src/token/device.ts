@@ -34,7 +34,10 @@ export class TokenDevice {
   readonly #options: DeviceOptions;
 
   constructor(options: DeviceOptions) {
-    check(abytes(options.seed, 32, "seed").some((byte) => byte !== 0), "the seed is all zeros, expected 32 random bytes");
+    check(
+      abytes(options.seed, 32, "seed").some((byte) => byte !== 0),
+      "the seed is all zeros, expected 32 random bytes",
+    );
     this.#options = { ...options, seed: new Uint8Array(options.seed) };
   }
 
@@ -45,12 +48,22 @@ export class TokenDevice {
    * After any error, a call with the same seed, name, amount and recipients resumes the withdrawal, also on another
    * device. Any other values make a new withdrawal. A token is never refunded: it is encrypted again after each expiry.
    */
-  async withdraw(name: string, amount: number, recipients: Recipients, options: RequestOptions = {}): Promise<TokenPublication[]> {
+  async withdraw(
+    name: string,
+    amount: number,
+    recipients: Recipients,
+    options: RequestOptions = {},
+  ): Promise<TokenPublication[]> {
     return this.spendTokens(await this.buyTokens(name, amount, recipients, options), options);
   }
 
   /** The first half of withdraw. */
-  async buyTokens(name: string, amount: number, recipients: Recipients, { signal }: RequestOptions = {}): Promise<PurchasedToken[]> {
+  async buyTokens(
+    name: string,
+    amount: number,
+    recipients: Recipients,
+    { signal }: RequestOptions = {},
+  ): Promise<PurchasedToken[]> {
     const { keys, seed, allowRepeatedRecipient } = this.#options;
     check(typeof name === "string" && name !== "", "name must be a non-empty string");
     check(Array.isArray(recipients) && recipients.length > 0, "recipients must be a non-empty array");
@@ -60,7 +73,10 @@ export class TokenDevice {
       const useCount = tokens.filter((token) => equalBytes(token.recipient, recipient)).length;
       if (useCount > 0 && !allowRepeatedRecipient) {
         const finding = `amount ${amount} needs ${denominations.length} distinct recipients`;
-        throw new TokenError("repeated_recipient", `${finding}, or else the sum of its tokens can identify the account`);
+        throw new TokenError(
+          "repeated_recipient",
+          `${finding}, or else the sum of its tokens can identify the account`,
+        );
       }
       const serial = deriveSerial(seed, name, recipient, useCount);
       tokens.push({ recipient, amount: denomination, serial, authenticator: new Uint8Array(64) });
@@ -76,7 +92,9 @@ export class TokenDevice {
     const { backups } = await sendRequest(this.#options, { operation: "backups" }, signal);
     const decrypted = backups.flatMap((backup) => decryptBackup(this.#options.seed, backup)?.token ?? []);
     // A second submission would mark the token.
-    const distinct = decrypted.filter((token, index) => decrypted.findIndex((other) => isSameToken(token, other)) === index);
+    const distinct = decrypted.filter(
+      (token, index) => decrypted.findIndex((other) => isSameToken(token, other)) === index,
+    );
     const tokens: PurchasedToken[] = [];
     while (distinct.length > 0) tokens.push(...(await this.#obtainTokens(distinct.splice(0, MAX_TOKEN_COUNT), signal)));
     return { tokens, otherSeedCount: backups.length - decrypted.length };
@@ -84,8 +102,11 @@ export class TokenDevice {
 
   /** The second half of withdraw. It works on all tokens at once, and an error of one stops no other. */
   async spendTokens(tokens: readonly PurchasedToken[], { signal }: RequestOptions = {}): Promise<TokenPublication[]> {
-    const publications = tokens.map(async (token) =>
-      ({ recipient: token.recipient, amount: token.amount, round: await spendToken(this.#options, token, signal) }));
+    const publications = tokens.map(async (token) => ({
+      recipient: token.recipient,
+      amount: token.amount,
+      round: await spendToken(this.#options, token, signal),
+    }));
     await Promise.allSettled(publications);
     return Promise.all(publications);
   }
@@ -94,17 +115,29 @@ export class TokenDevice {
   async #obtainTokens(tokens: Token[], signal: AbortSignal | undefined): Promise<PurchasedToken[]> {
     const { keys, seed } = this.#options;
     const [epoch, blindings] = [keys.getCurrentEpoch(), tokens.map((token) => blindToken(seed, token))];
-    const purchases = tokens.map((token, index) =>
-      ({ amount: token.amount, blinded: blindings[index].blinded, backup: encryptBackup(seed, token, epoch.number) }));
-    const { evaluations } = await sendRequest(this.#options, { operation: "purchase", epoch_id: epoch.id, purchases }, signal);
+    const purchases = tokens.map((token, index) => ({
+      amount: token.amount,
+      blinded: blindings[index].blinded,
+      backup: encryptBackup(seed, token, epoch.number),
+    }));
+    const { evaluations } = await sendRequest(
+      this.#options,
+      { operation: "purchase", epoch_id: epoch.id, purchases },
+      signal,
+    );
     checkEqual("the number of the back end's evaluations", evaluations.length, tokens.length);
     return tokens.map((token, index) => this.#unblindToken(token, blindings[index], evaluations[index]));
   }
 
   /** It accepts an earlier epoch only from a backup that this seed has made for the same token. */
-  #unblindToken(token: Token, { blinded, finalizeOutput }: Blinding, { evaluated, proof, backup }: Evaluation): PurchasedToken {
+  #unblindToken(
+    token: Token,
+    { blinded, finalizeOutput }: Blinding,
+    { evaluated, proof, backup }: Evaluation,
+  ): PurchasedToken {
     const stored = decryptBackup(this.#options.seed, backup);
-    if (!stored || !isSameToken(stored.token, token)) throw new TokenError("wrong_key", "the back end returned the backup of another token");
+    if (!stored || !isSameToken(stored.token, token))
+      throw new TokenError("wrong_key", "the back end returned the backup of another token");
     const epoch = this.#options.keys.findEpoch(stored.epochNumber);
     check(epoch !== undefined, `the token was bought in epoch ${stored.epochNumber}, which the device's keys lack`);
     try {

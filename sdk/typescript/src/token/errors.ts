@@ -5,9 +5,18 @@ export class TokenError extends Error {
   constructor(
     /** The first row is a device's, the second a back end's, and the third a worker's. */
     readonly code:
-      | "repeated_recipient" | "wrong_key" | "unpaid_output" | "attempt_expired" | "signature_refused"
-      | "epoch_not_on_sale" | "epoch_retired" | "no_purchase" | "other_account"
-      | "missing_keys" | "epoch_overdrawn" | "tokens_outstanding",
+      | "repeated_recipient"
+      | "wrong_key"
+      | "unpaid_output"
+      | "attempt_expired"
+      | "signature_refused"
+      | "epoch_not_on_sale"
+      | "epoch_retired"
+      | "no_purchase"
+      | "other_account"
+      | "missing_keys"
+      | "epoch_overdrawn"
+      | "tokens_outstanding",
     message: string,
     options?: ErrorOptions,
   ) {

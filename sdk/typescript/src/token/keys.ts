@@ -31,20 +31,32 @@ const keysSchema = json.primitive("an object with 32 bytes in hexadecimal for ea
 });
 
 const startSchema = json.primitive("a time of RFC 3339", (value) =>
-  typeof value === "string" && /T.*(Z|[+-]\d\d:\d\d)$/.test(value) && isFinite(Date.parse(value)) ? Date.parse(value) : undefined);
+  typeof value === "string" && /T.*(Z|[+-]\d\d:\d\d)$/.test(value) && isFinite(Date.parse(value))
+    ? Date.parse(value)
+    : undefined,
+);
 
 const keyMembers = { public: json.optional(keysSchema, undefined), private: json.optional(keysSchema, undefined) };
-const epochSchema = json.object({ number: json.int, start: json.optional(startSchema, -Infinity), ...keyMembers }, { rejectUnknown: true });
+const epochSchema = json.object(
+  { number: json.int, start: json.optional(startSchema, -Infinity), ...keyMembers },
+  { rejectUnknown: true },
+);
 /** A file of the example wallet of release 0.4.0 has only the keys of epoch 0. */
 const fileSchema = json.object({ epochs: json.optionalArray(epochSchema), ...keyMembers }, { rejectUnknown: true });
 
-function parseKeyFile(text: string, kind: "public" | "private"): [number: number, startTime: number, KeysByDenomination][] {
+function parseKeyFile(
+  text: string,
+  kind: "public" | "private",
+): [number: number, startTime: number, KeysByDenomination][] {
   const { epochs, ...first } = fileSchema.parse(json.parseText(text, "the file of token keys"), "token keys");
   if (first.public || first.private) epochs.unshift({ number: 0, start: -Infinity, ...first });
   check(epochs.length > 0, "token keys: the file has no epoch");
   return epochs.map((epoch) => {
     const keys = epoch[kind];
-    check(keys !== undefined && !(epoch.public && epoch.private), `token keys: epoch ${epoch.number}: expected ${kind} keys, and no others`);
+    check(
+      keys !== undefined && !(epoch.public && epoch.private),
+      `token keys: epoch ${epoch.number}: expected ${kind} keys, and no others`,
+    );
     return [epoch.number, epoch.start, keys];
   });
 }
@@ -75,7 +87,9 @@ export class TokenKeys {
   /** Returns the epoch with the given ID, or the refusal if no device with a nearly right clock can choose it. */
   findEpochOnSale(id: Hex, time = Date.now()): Epoch | TokenError {
     const epoch = this.#epochs.find((epoch) => epoch.id === id);
-    const [first, current, last] = [-1, 0, 1].map((sign) => this.getCurrentEpoch(time + sign * MAX_CLOCK_SKEW_MS).number);
+    const [first, current, last] = [-1, 0, 1].map(
+      (sign) => this.getCurrentEpoch(time + sign * MAX_CLOCK_SKEW_MS).number,
+    );
     if (epoch && first <= epoch.number && epoch.number <= last) return epoch;
     const finding = epoch
       ? `the device uses epoch ${epoch.number}, expected ${current}; update the app, or correct its clock`
@@ -88,7 +102,8 @@ export class TokenKeys {
     const parts: number[] = [];
     let remainder = json.int.parse(amount, "amount");
     for (const denomination of this.denominations.reverse()) {
-      for (; remainder >= denomination && parts.length < MAX_TOKEN_COUNT; remainder -= denomination) parts.push(denomination);
+      for (; remainder >= denomination && parts.length < MAX_TOKEN_COUNT; remainder -= denomination)
+        parts.push(denomination);
     }
     const refusal = `amount ${amount} does not split into 1 to ${MAX_TOKEN_COUNT} tokens of the denominations ${this.denominations}`;
     check(amount > 0 && remainder === 0, refusal);
@@ -101,29 +116,48 @@ export class TokenKeys {
   }
 
   protected appendEpoch(number: number, startTime: number, publicKeys: KeysByDenomination): void {
-    const [name, last, denominations] = [`token keys: epoch ${number}`, this.#epochs.at(-1), listDenominations(publicKeys)];
+    const [name, last, denominations] = [
+      `token keys: epoch ${number}`,
+      this.#epochs.at(-1),
+      listDenominations(publicKeys),
+    ];
     check(number <= MAX_UINT32, `${name}: the number exceeds ${MAX_UINT32}`);
     if (last) {
-      check(number > last.number && startTime > last.startTime, `${name}: its number and start must be greater than those of epoch ${last.number}`);
+      check(
+        number > last.number && startTime > last.startTime,
+        `${name}: its number and start must be greater than those of epoch ${last.number}`,
+      );
       // A resumed withdrawal would be split into new tokens.
-      check(`${denominations}` === `${this.denominations}`, `${name}: the denominations are ${denominations}, expected ${this.denominations}`);
+      check(
+        `${denominations}` === `${this.denominations}`,
+        `${name}: the denominations are ${denominations}, expected ${this.denominations}`,
+      );
     }
     // Only its key tells the amount and the epoch of a token.
     const allKeys = [publicKeys, ...this.#epochs.map((epoch) => epoch.publicKeys)].flatMap(Object.values);
     check(new Set(allKeys).size === allKeys.length, `${name} has the key of another denomination or epoch`);
     check(Object.values(publicKeys).every(isValidElement), `${name} has an invalid key`);
-    const id = hashMessage("token-epoch", denominations.map((denomination) => [u64(denomination), publicKeys[denomination]]));
+    const id = hashMessage(
+      "token-epoch",
+      denominations.map((denomination) => [u64(denomination), publicKeys[denomination]]),
+    );
     this.#epochs.push({ number, startTime, id, publicKeys });
   }
 }
 
 function listDenominations(keys: KeysByDenomination): number[] {
-  return Object.keys(keys).map(Number).sort((a, b) => a - b);
+  return Object.keys(keys)
+    .map(Number)
+    .sort((a, b) => a - b);
 }
 
 function encodeKeyFile(epochs: readonly Epoch[], getKeys: (epoch: Epoch) => object): string {
   const formatStart = (time: number): string | undefined => (isFinite(time) ? new Date(time).toISOString() : undefined);
-  const entries = epochs.map((epoch) => ({ number: epoch.number, start: formatStart(epoch.startTime), ...getKeys(epoch) }));
+  const entries = epochs.map((epoch) => ({
+    number: epoch.number,
+    start: formatStart(epoch.startTime),
+    ...getKeys(epoch),
+  }));
   return `${JSON.stringify({ epochs: entries }, undefined, 2)}\n`;
 }
 
@@ -154,7 +188,10 @@ export class PrivateTokenKeys extends TokenKeys {
   /** Generates the keys of an epoch that follows the others, with the same denominations. */
   addEpoch(start: Date, denominations: readonly number[]): void {
     const entries = denominations.map((denomination) => [denomination, bytesToHex(voprf.generateKeyPair().secretKey)]);
-    const [number, startTime] = [(this.epochs.at(-1)?.number ?? -1) + 1, startSchema.parse(start.toISOString(), "start")];
+    const [number, startTime] = [
+      (this.epochs.at(-1)?.number ?? -1) + 1,
+      startSchema.parse(start.toISOString(), "start"),
+    ];
     this.#appendPrivateEpoch(number, startTime, keysSchema.parse(Object.fromEntries(entries), "denominations"));
   }
 
@@ -170,7 +207,11 @@ export class PrivateTokenKeys extends TokenKeys {
   async evaluatePurchase(epoch: Epoch, { amount, blinded, backup }: Purchase): Promise<Evaluation> {
     const [privateKey, publicKey] = [this.#privateKeys.get(epoch.number)?.[amount], epoch.publicKeys[amount]];
     check(privateKey !== undefined, `the token keys lack denomination ${amount} of epoch ${epoch.number}`);
-    const { evaluated, proof } = voprf.blindEvaluate(hexToBytes(privateKey), hexToBytes(publicKey), hexToBytes(blinded));
+    const { evaluated, proof } = voprf.blindEvaluate(
+      hexToBytes(privateKey),
+      hexToBytes(publicKey),
+      hexToBytes(blinded),
+    );
     return { evaluated: bytesToHex(evaluated), proof: bytesToHex(proof), backup };
   }
 
@@ -185,7 +226,10 @@ export class PrivateTokenKeys extends TokenKeys {
   }
 
   #appendPrivateEpoch(number: number, startTime: number, privateKeys: KeysByDenomination): void {
-    const entries = Object.entries(privateKeys).map(([denomination, key]) => [denomination, derivePublicKey(key) ?? ""]);
+    const entries = Object.entries(privateKeys).map(([denomination, key]) => [
+      denomination,
+      derivePublicKey(key) ?? "",
+    ]);
     this.appendEpoch(number, startTime, Object.fromEntries(entries));
     this.#privateKeys.set(number, privateKeys);
   }

@@ -49,7 +49,9 @@ export const purchaseRequestSchema = json.object({
 export const attemptSchema = json.object({ network_id: json.hex32, submission: json.hex });
 
 export const responseSchema = json.object({
-  evaluations: json.optionalArray(json.object<Evaluation>({ evaluated: json.hex32, proof: json.hex, backup: json.hex })),
+  evaluations: json.optionalArray(
+    json.object<Evaluation>({ evaluated: json.hex32, proof: json.hex, backup: json.hex }),
+  ),
   submission: json.optional(json.hex, undefined),
   refusal: json.optional(json.string, ""),
   status: json.optional(json.string, ""),

@@ -30,7 +30,13 @@ export function trimPadding(recipient: Uint8Array): Uint8Array {
 }
 
 export function encodePayload({ recipient, amount, serial, authenticator }: Token): Uint8Array {
-  const payload = concatBytes(recipient, new Uint8Array(4), serial, authenticator, new Uint8Array(PAYLOAD_SIZE - TOKEN_SIZE));
+  const payload = concatBytes(
+    recipient,
+    new Uint8Array(4),
+    serial,
+    authenticator,
+    new Uint8Array(PAYLOAD_SIZE - TOKEN_SIZE),
+  );
   createView(payload).setUint32(RECIPIENT_SIZE, amount);
   return payload;
 }

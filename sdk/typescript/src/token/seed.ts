@@ -41,7 +41,9 @@ export function encryptBackup(seed: Uint8Array, token: Token, epochNumber: numbe
 export function decryptBackup(seed: Uint8Array, backup: Hex): { token: Token; epochNumber: number } | undefined {
   const bytes = hexToBytes(backup);
   try {
-    const payload = gcm(deriveSecret(seed, "backup"), bytes.subarray(0, NONCE_SIZE)).decrypt(bytes.subarray(NONCE_SIZE));
+    const payload = gcm(deriveSecret(seed, "backup"), bytes.subarray(0, NONCE_SIZE)).decrypt(
+      bytes.subarray(NONCE_SIZE),
+    );
     return { token: decodePayload(payload), epochNumber: createView(payload).getUint32(TOKEN_SIZE) };
   } catch {
     return undefined;

@@ -35,13 +35,19 @@ export interface SpendOptions {
 }
 
 export async function sendRequest(
-  { callBackend }: SpendOptions, request: TokenRequest, signal: AbortSignal | undefined,
+  { callBackend }: SpendOptions,
+  request: TokenRequest,
+  signal: AbortSignal | undefined,
 ): Promise<ParsedResponse> {
   return responseSchema.parse(await callBackend(request, { signal }), "the back end's response");
 }
 
 /** Returns the round that has published the token. */
-export async function spendToken(options: SpendOptions, token: PurchasedToken, signal: AbortSignal | undefined): Promise<number> {
+export async function spendToken(
+  options: SpendOptions,
+  token: PurchasedToken,
+  signal: AbortSignal | undefined,
+): Promise<number> {
   const { client, store, pollIntervalMs = DEFAULT_POLL_INTERVAL_MS } = options;
   const formatKey = (attemptNumber: number): string => `token/${token.blinded}/${attemptNumber}`;
   const openAttempt = (): Promise<SavedSubmission> =>
@@ -68,7 +74,10 @@ export async function spendToken(options: SpendOptions, token: PurchasedToken, s
  * its `status` says. So only the operators' proof counts, unless the device's network file no longer leads to them.
  */
 async function isReplaceable(
-  { client, allowSecondPublication, onRetry }: SpendOptions, attempt: SavedSubmission, status: string, signal: AbortSignal | undefined,
+  { client, allowSecondPublication, onRetry }: SpendOptions,
+  attempt: SavedSubmission,
+  status: string,
+  signal: AbortSignal | undefined,
 ): Promise<boolean> {
   if (allowSecondPublication && status === "expired") return true;
   try {
@@ -89,10 +98,17 @@ async function isReplaceable(
  * refusal.
  */
 async function deliverAttempt(
-  options: SpendOptions, blinded: Hex, attempt: SavedSubmission, signal: AbortSignal | undefined,
+  options: SpendOptions,
+  blinded: Hex,
+  attempt: SavedSubmission,
+  signal: AbortSignal | undefined,
 ): Promise<boolean> {
   async function authorize(unsigned: Uint8Array, network_id: Hex): Promise<Uint8Array> {
-    const request = { operation: "authorize", blinded, attempt: { network_id, submission: bytesToHex(unsigned) } } as const;
+    const request = {
+      operation: "authorize",
+      blinded,
+      attempt: { network_id, submission: bytesToHex(unsigned) },
+    } as const;
     const { submission, refusal } = await sendRequest(options, request, signal);
     if (submission === undefined) throw new TokenError("signature_refused", quoteText(refusal, 200));
     return hexToBytes(submission);

@@ -14,10 +14,18 @@ export const TOKEN_KEY_PREFIX = "token/";
 
 export const TOKEN_SCHEMA: Relation[] = [
   ["TABLE", "petrel_token_epochs", "(epoch BIGINT PRIMARY KEY, id TEXT NOT NULL UNIQUE, is_retired INTEGER NOT NULL)"],
-  ["TABLE", "petrel_token_totals", `(epoch BIGINT NOT NULL, shard INTEGER NOT NULL, sold BIGINT NOT NULL,
-    paid BIGINT NOT NULL, PRIMARY KEY (epoch, shard))`],
-  ["TABLE", "petrel_token_purchases", `(blinded TEXT PRIMARY KEY, account TEXT NOT NULL, epoch BIGINT NOT NULL,
-    amount BIGINT NOT NULL, backup BYTEA)`],
+  [
+    "TABLE",
+    "petrel_token_totals",
+    `(epoch BIGINT NOT NULL, shard INTEGER NOT NULL, sold BIGINT NOT NULL,
+    paid BIGINT NOT NULL, PRIMARY KEY (epoch, shard))`,
+  ],
+  [
+    "TABLE",
+    "petrel_token_purchases",
+    `(blinded TEXT PRIMARY KEY, account TEXT NOT NULL, epoch BIGINT NOT NULL,
+    amount BIGINT NOT NULL, backup BYTEA)`,
+  ],
   ["INDEX", "petrel_token_accounts", "ON petrel_token_purchases (account)"],
   ["INDEX", "petrel_token_purchase_epochs", "ON petrel_token_purchases (epoch, blinded) WHERE backup IS NOT NULL"],
   ["TABLE", "petrel_spent_tokens", "(epoch BIGINT NOT NULL, token BYTEA NOT NULL, PRIMARY KEY (epoch, token))"],
@@ -34,11 +42,19 @@ export interface EpochTotals {
 
 /** Returns the latest epoch first. It also excludes retireEpoch until the transaction ends. */
 export async function readTotals(query: SqlQuery, condition: string, ...values: SqlValue[]): Promise<EpochTotals[]> {
-  const rows = await query(`SELECT epoch, id, is_retired, sum(sold) AS sold, sum(paid) AS paid
+  const rows = await query(
+    `SELECT epoch, id, is_retired, sum(sold) AS sold, sum(paid) AS paid
     FROM petrel_token_epochs LEFT JOIN petrel_token_totals USING (epoch) WHERE ${condition}
-    GROUP BY epoch, id, is_retired ORDER BY epoch DESC`, values);
-  return rows.map(({ epoch, id, is_retired, sold, paid }) =>
-    ({ number: Number(epoch), id: id as string, isRetired: is_retired !== 0, soldAmount: Number(sold), paidAmount: Number(paid) }));
+    GROUP BY epoch, id, is_retired ORDER BY epoch DESC`,
+    values,
+  );
+  return rows.map(({ epoch, id, is_retired, sold, paid }) => ({
+    number: Number(epoch),
+    id: id as string,
+    isRetired: is_retired !== 0,
+    soldAmount: Number(sold),
+    paidAmount: Number(paid),
+  }));
 }
 
 /** Returns the epochs that have sold tokens and are not retired. No other token is ever paid. */
@@ -52,8 +68,15 @@ export async function readValidEpochs(query: SqlQuery, keys: TokenKeys): Promise
 }
 
 /** It must end the transaction, in the order of the epochs' numbers, because it locks a row that others can need. */
-export async function addToTotals(query: SqlQuery, epochNumber: number, soldAmount: number, paidAmount: number): Promise<void> {
-  await query(`INSERT INTO petrel_token_totals VALUES ($1, $2, $3, $4) ON CONFLICT (epoch, shard)
+export async function addToTotals(
+  query: SqlQuery,
+  epochNumber: number,
+  soldAmount: number,
+  paidAmount: number,
+): Promise<void> {
+  await query(
+    `INSERT INTO petrel_token_totals VALUES ($1, $2, $3, $4) ON CONFLICT (epoch, shard)
     DO UPDATE SET sold = petrel_token_totals.sold + excluded.sold, paid = petrel_token_totals.paid + excluded.paid`,
-  [epochNumber, Math.floor(Math.random() * TOTAL_SHARD_COUNT), soldAmount, paidAmount]);
+    [epochNumber, Math.floor(Math.random() * TOTAL_SHARD_COUNT), soldAmount, paidAmount],
+  );
 }

@@ -43,17 +43,24 @@ function suspendPayments(cause: Error): never {
 }
 
 export async function payTokens(
-  tx: Transaction, keys: PrivateTokenKeys, pay: MakeTokenPayments, { outputs, refunds }: Payments,
+  tx: Transaction,
+  keys: PrivateTokenKeys,
+  pay: MakeTokenPayments,
+  { outputs, refunds }: Payments,
 ): Promise<void> {
   const epochs = await readValidEpochs(tx.query, keys).catch(suspendPayments);
   const valid = await verifyOutputs(keys, epochs, outputs).catch(suspendPayments);
   const payments = await markSpent(tx, valid);
-  const amounts = epochs.map(({ number }) => payments.reduce((sum, { epoch, amount }) => (epoch === number ? sum + amount : sum), 0));
+  const amounts = epochs.map(({ number }) =>
+    payments.reduce((sum, { epoch, amount }) => (epoch === number ? sum + amount : sum), 0),
+  );
   // A sale precedes the publication of its token. Concurrent batches can each pass this check.
   for (const [index, { number, soldAmount, paidAmount }] of epochs.entries()) {
     if (amounts[index] === 0 || paidAmount + amounts[index] <= soldAmount) continue;
     const finding = `epoch ${number} has sold ${soldAmount}, and would pay ${paidAmount + amounts[index]}`;
-    suspendPayments(new TokenError("epoch_overdrawn", `${finding}, so its keys are stolen or the store has lost sales`));
+    suspendPayments(
+      new TokenError("epoch_overdrawn", `${finding}, so its keys are stolen or the store has lost sales`),
+    );
   }
   const [invalidCount, repeatedCount] = [outputs.length - valid.length, valid.length - payments.length];
   await pay(tx.query, { payments, invalidCount, repeatedCount, expiredCount: refunds.length });
@@ -67,10 +74,19 @@ async function verifyOutputs(keys: PrivateTokenKeys, epochs: Epoch[], outputs: O
   const valid: TokenPayment[] = [];
   for (const epoch of epochs) {
     if (outputs.length === 0) break;
-    const isValid = await keys.verifyPayloads(epoch, outputs.map(({ payload }) => payload));
+    const isValid = await keys.verifyPayloads(
+      epoch,
+      outputs.map(({ payload }) => payload),
+    );
     for (const output of outputs.filter((_, index) => isValid[index])) {
       const { recipient, amount, authenticator } = decodePayload(output.payload);
-      valid.push({ id: bytesToHex(authenticator.subarray(0, SPENT_ID_SIZE)), recipient, amount, epoch: epoch.number, output });
+      valid.push({
+        id: bytesToHex(authenticator.subarray(0, SPENT_ID_SIZE)),
+        recipient,
+        amount,
+        epoch: epoch.number,
+        output,
+      });
     }
     outputs = outputs.filter((_, index) => !isValid[index]);
   }
@@ -82,8 +98,11 @@ async function markSpent({ query, dialect }: Transaction, valid: TokenPayment[])
   if (valid.length === 0) return [];
   // All transactions insert in one order, so that their waits form no cycle.
   const sorted = valid.toSorted((a, b) => Number(a.id > b.id) - Number(a.id < b.id));
-  const rows = await query(`INSERT INTO petrel_spent_tokens SELECT CAST(value->>0 AS BIGINT), ${dialect.formatBytesColumn(1)}
-    FROM ${dialect.listedRows} WHERE true ON CONFLICT DO NOTHING RETURNING token`, [encodeList(sorted, ({ epoch, id }) => [epoch, id])]);
+  const rows = await query(
+    `INSERT INTO petrel_spent_tokens SELECT CAST(value->>0 AS BIGINT), ${dialect.formatBytesColumn(1)}
+    FROM ${dialect.listedRows} WHERE true ON CONFLICT DO NOTHING RETURNING token`,
+    [encodeList(sorted, ({ epoch, id }) => [epoch, id])],
+  );
   const newIds = new Set(rows.map(({ token }) => bytesToHex(token as Uint8Array)));
   return valid.filter(({ id }) => newIds.delete(id));
 }

@@ -57,7 +57,10 @@ export class TokenStore {
    */
   async retireEpoch(number: number, maxForfeitedAmount: number): Promise<void> {
     const [{ database }, current] = [this.outbox, this.keys.getCurrentEpoch().number];
-    check(int.parse(number, "number") < current, `number is ${number}, expected less than that of the current epoch, ${current}`);
+    check(
+      int.parse(number, "number") < current,
+      `number is ${number}, expected less than that of the current epoch, ${current}`,
+    );
     int.parse(maxForfeitedAmount, "maxForfeitedAmount");
     const hasSold = await runLocked(database, database.dialect.lockStatements?.tokenEpochs, async ({ query }) => {
       const [totals] = await readTotals(query, "epoch = $1", number);
@@ -71,7 +74,7 @@ export class TokenStore {
     if (!hasSold) return; // Such an epoch is not retired, and can have its first sale now.
     // Each batch continues after the last one's end, because an index keeps deleted entries for a while.
     for (const purgeBatch of [purgeSpentTokens, purgePurchases]) {
-      for (let last: Hex | undefined = ""; last !== undefined; ) {
+      for (let last: Hex | undefined = ""; last !== undefined;) {
         const previous: Hex = last;
         last = await runBulkUpdate(database, (tx) => purgeBatch(tx, number, previous));
       }
@@ -80,22 +83,37 @@ export class TokenStore {
 }
 
 /** Deletes some spent tokens after `previous`, and returns the last. */
-async function purgeSpentTokens({ query, dialect }: Transaction, epochNumber: number, previous: Hex): Promise<Hex | undefined> {
+async function purgeSpentTokens(
+  { query, dialect }: Transaction,
+  epochNumber: number,
+  previous: Hex,
+): Promise<Hex | undefined> {
   const start = `(SELECT ${dialect.formatBytesColumn(0)} FROM ${dialect.listedRows})`;
   const remaining = `FROM petrel_spent_tokens WHERE epoch = $2 AND token > ${start}`;
   const values = [JSON.stringify([[previous]]), epochNumber];
-  const last = (await query(`SELECT token ${remaining} ORDER BY token LIMIT ${RANGE_SIZE}`, values)).at(-1)?.token as Uint8Array | undefined;
+  const last = (await query(`SELECT token ${remaining} ORDER BY token LIMIT ${RANGE_SIZE}`, values)).at(-1)?.token as
+    Uint8Array | undefined;
   if (last) await query(`DELETE ${remaining} AND token <= $3`, [...values, last]);
   return last && bytesToHex(last);
 }
 
 /** Deletes the backups and the withdrawal keys of some purchases after `previous`, and returns the last. */
-async function purgePurchases({ query, dialect }: Transaction, epochNumber: number, previous: Hex): Promise<Hex | undefined> {
-  const rows = await query(`SELECT blinded FROM petrel_token_purchases
-    WHERE epoch = $1 AND blinded > $2 AND backup IS NOT NULL ORDER BY blinded LIMIT ${RANGE_SIZE}`, [epochNumber, previous]);
+async function purgePurchases(
+  { query, dialect }: Transaction,
+  epochNumber: number,
+  previous: Hex,
+): Promise<Hex | undefined> {
+  const rows = await query(
+    `SELECT blinded FROM petrel_token_purchases
+    WHERE epoch = $1 AND blinded > $2 AND backup IS NOT NULL ORDER BY blinded LIMIT ${RANGE_SIZE}`,
+    [epochNumber, previous],
+  );
   const values = [encodeList(rows, ({ blinded }) => blinded)];
-  await query(`DELETE FROM petrel_withdrawals WHERE (account, withdrawal_key) IN
-    (SELECT account, '${TOKEN_KEY_PREFIX}' || blinded FROM petrel_token_purchases WHERE blinded ${dialect.isListed})`, values);
+  await query(
+    `DELETE FROM petrel_withdrawals WHERE (account, withdrawal_key) IN
+    (SELECT account, '${TOKEN_KEY_PREFIX}' || blinded FROM petrel_token_purchases WHERE blinded ${dialect.isListed})`,
+    values,
+  );
   await query(`UPDATE petrel_token_purchases SET backup = NULL WHERE blinded ${dialect.isListed}`, values);
   return rows.at(-1)?.blinded as Hex | undefined;
 }
