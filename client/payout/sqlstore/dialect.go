@@ -16,6 +16,8 @@ type Dialect struct {
 	concurrency int
 	// chargeConcurrency is that number for a Charger. It is higher, because its transactions mostly wait for round trips.
 	chargeConcurrency int
+	// paymentConcurrency is that number for the ranges of the outbox. With tokens, each occupies a core of the database.
+	paymentConcurrency int
 
 	// A list is the JSON array $1, so that no statement's text depends on its length, and no driver needs arrays.
 	isListed    string // Follows a column, and compares it with an array of strings.
@@ -78,6 +80,7 @@ var (
 		continuesAfterError: true,
 		concurrency:         1,
 		chargeConcurrency:   1,
+		paymentConcurrency:  1,
 		isListed:            "IN (SELECT value FROM json_each($1))",
 		listedRows:          "json_each($1)",
 		decodeText:          "CAST(unhex(%s) AS TEXT)",
@@ -94,6 +97,7 @@ var (
 		isolation:          sql.LevelReadCommitted, // A statement must see what was committed before a lock was granted.
 		concurrency:        4,
 		chargeConcurrency:  16,
+		paymentConcurrency: 8,
 		isListed:           "= ANY(ARRAY(SELECT json_array_elements_text($1::text::json)))",
 		listedRows:         "jsonb_array_elements($1::text::jsonb)",
 		decodeText:         `convert_from(decode(%s, 'hex'), 'UTF8') COLLATE "default"`, // Its own, "C", matches no index.

@@ -123,7 +123,7 @@ func (p payer) payRanges(ctx context.Context) error {
 		return err
 	}
 	var group errgroup.Group
-	for range p.dialect.concurrency {
+	for range p.dialect.paymentConcurrency {
 		group.Go(func() (err error) {
 			for isTaken := true; isTaken && err == nil; {
 				isTaken, err = p.payRange(ctx)

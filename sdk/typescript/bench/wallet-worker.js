@@ -8,7 +8,7 @@ import { TokenStore } from "../dist/token/index.js";
 
 const { PETREL_NETWORK, PETREL_EXECUTABLE, DATABASE_URL, TOKEN_KEYS } = process.env;
 const client = new Client(parseNetwork(readFileSync(PETREL_NETWORK, "utf8")), { onRetry: console.error });
-const store = await SqlOutbox.open(wrapPostgres(new pg.Pool({ connectionString: DATABASE_URL })));
+const store = await SqlOutbox.open(wrapPostgres(new pg.Pool({ connectionString: DATABASE_URL, max: 20 })));
 
 function creditAccounts(query, { outputs, refunds }) {
   const recipients = outputs.map(({ payload }) => Buffer.from(payload.buffer).toString("hex", 0, 20));

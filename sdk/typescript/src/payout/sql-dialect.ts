@@ -7,6 +7,8 @@ export interface SqlDialect {
   concurrency: number;
   /** That number for a Charger, whose transactions mostly wait for round trips. A Pool of "pg" has ten connections. */
   chargeConcurrency: number;
+  /** That number for the ranges of the outbox. With tokens, each occupies a core of the database. */
+  paymentConcurrency: number;
   /** Follows a column, and compares it with a list of strings. */
   isListed: string;
   /** A table with the column `value`, for a list of arrays. */
@@ -34,6 +36,7 @@ export interface SqlDialect {
 export const SQLITE: SqlDialect = {
   concurrency: 1,
   chargeConcurrency: 1,
+  paymentConcurrency: 1,
   isListed: "IN (SELECT value FROM json_each($1))",
   listedRows: "json_each($1)",
   encodeText: (text) => bytesToHex(utf8ToBytes(text)), // Some versions cut a JSON string at a null character.
@@ -45,6 +48,7 @@ export const SQLITE: SqlDialect = {
 export const POSTGRESQL: SqlDialect = {
   concurrency: 4,
   chargeConcurrency: 8,
+  paymentConcurrency: 8,
   isListed: "= ANY(ARRAY(SELECT json_array_elements_text($1::text::json)))",
   listedRows: "jsonb_array_elements($1::text::jsonb)",
   encodeText: (text) => text,

@@ -41,7 +41,7 @@ export class Payer {
   /** Pays the committed ranges. An idle outbox costs one transaction. */
   async payRanges(): Promise<void> {
     const hasRanges = await this.#payFirstRange();
-    await runConcurrently(hasRanges ? this.database.dialect.concurrency : 0, async (failure) => {
+    await runConcurrently(hasRanges ? this.database.dialect.paymentConcurrency : 0, async (failure) => {
       for (let isTaken = true; isTaken && !failure.aborted; ) isTaken = await this.#payFirstRange();
     });
   }
