@@ -1,9 +1,5 @@
 package group
 
-import "petrel.example/petrel/internal/crypto/field"
-
-// This file plans the additions of WindowSums, once for all columns.
-
 const (
 	// MaxTableRowCount is the largest number of rows of a DigitTable.
 	MaxTableRowCount = 1 << 16
@@ -81,90 +77,4 @@ func (r digitReader) encodeDigits(codes []digitCode, scalars []biasedScalar, fir
 		absolute, signBit := r.readDigit(&scalars[i])
 		codes[i] = digitCode(2*(firstBucket+absolute) + signBit)
 	}
-}
-
-const maxBatchSize = maxBatchPackCount * laneCount
-
-// batchPlanner fills one batch at a time. That takes the first digit for each bucket, and defers the others.
-type batchPlanner struct {
-	number                       uint16
-	acceptedCount, deferredCount int
-	accepted, deferred           [maxBatchSize]rowDigit
-	lastBatches                  [1 << 15]uint16 // The number of the last batch that used each bucket.
-}
-
-type rowDigit struct {
-	row  uint16
-	code digitCode
-}
-
-// PlanGroup plans one group of windows, after all rows are set. Calls for different groups may be concurrent.
-// It returns false if so many digits are equal that the batches would be too small.
-func (t *DigitTable) PlanGroup(index int) bool {
-	g := &t.groups[index]
-	var p batchPlanner
-	windowCount := g.endWindow - g.firstWindow
-	batchSize := min(maxBatchSize, g.countBuckets()/2)
-	// Uniform digits need about half of this. The constant covers the deferred digits after the last row.
-	maxBatchCount := 3*t.rowCount*windowCount/batchSize + 32
-	g.additions, g.batchEnds = g.additions[:0], g.batchEnds[:0]
-	for row := 0; row < t.rowCount || p.deferredCount > 0; {
-		if len(g.batchEnds) == maxBatchCount {
-			return false
-		}
-		end := min(t.rowCount, row+(batchSize-p.deferredCount)/windowCount)
-		p.startBatch()
-		for window := g.firstWindow; window < g.endWindow; window++ {
-			p.addDigits(t.digits[window*t.rowCount:][row:end], uint16(row))
-		}
-		g.additions, row = p.appendBatch(g.additions), end
-		g.batchEnds = append(g.batchEnds, batchEnd{len(g.additions), row})
-	}
-	return true
-}
-
-// placeDigit appends digit to both lists, and returns their new lengths, of which only one grows.
-// A branch would be mispredicted for each deferred digit.
-func (p *batchPlanner) placeDigit(digit rowDigit, number uint16, acceptedCount, deferredCount uint) (uint, uint) {
-	lastBatch := &p.lastBatches[digit.code>>1]
-	isFirst := uint(-uint32(*lastBatch^number) >> 31)
-	*lastBatch, p.accepted[acceptedCount%maxBatchSize], p.deferred[deferredCount%maxBatchSize] = number, digit, digit
-	return acceptedCount + isFirst, deferredCount + 1 - isFirst
-}
-
-func (p *batchPlanner) startBatch() {
-	p.number++
-	var acceptedCount, deferredCount uint
-	for _, digit := range p.deferred[:p.deferredCount] {
-		acceptedCount, deferredCount = p.placeDigit(digit, p.number, acceptedCount, deferredCount)
-	}
-	p.acceptedCount, p.deferredCount = int(acceptedCount), int(deferredCount)
-}
-
-//go:noinline
-func (p *batchPlanner) addDigits(codes []digitCode, row uint16) {
-	number, acceptedCount, deferredCount := p.number, uint(p.acceptedCount), uint(p.deferredCount)
-	for i, code := range codes {
-		acceptedCount, deferredCount = p.placeDigit(rowDigit{row + uint16(i), code}, number, acceptedCount, deferredCount)
-	}
-	p.acceptedCount, p.deferredCount = int(acceptedCount), int(deferredCount)
-}
-
-// appendBatch appends the accepted digits. Unused lanes add row 0 to bucket 0.
-func (p *batchPlanner) appendBatch(additions []packAddition) []packAddition {
-	packCount := countPacks(p.acceptedCount)
-	clear(p.accepted[p.acceptedCount : packCount*laneCount])
-	for i := range packCount {
-		d := (*[laneCount]rowDigit)(p.accepted[i*laneCount:])
-		additions = append(additions, packAddition{})
-		a := &additions[len(additions)-1]
-		a.points = field.ShortIndices{d[0].row, d[1].row, d[2].row, d[3].row, d[4].row, d[5].row, d[6].row, d[7].row}
-		a.buckets = field.ShortIndices{
-			d[0].code >> 1, d[1].code >> 1, d[2].code >> 1, d[3].code >> 1,
-			d[4].code >> 1, d[5].code >> 1, d[6].code >> 1, d[7].code >> 1,
-		}
-		a.isNegative = field.Mask(d[0].code&1 | d[1].code&1<<1 | d[2].code&1<<2 | d[3].code&1<<3 |
-			d[4].code&1<<4 | d[5].code&1<<5 | d[6].code&1<<6 | d[7].code<<7)
-	}
-	return additions
 }
