@@ -17,6 +17,8 @@ type DigitTable struct {
 	rowCount int
 	digits   []digitCode // By window, and then by row.
 	groups   []windowGroup
+
+	reservedRowCount int
 }
 
 // digitCode is twice the bucket that a digit selects, plus 1 if the digit is negative.
@@ -50,6 +52,19 @@ func (t *DigitTable) Reset(rowCount, typicalRowCount, scalarBits int) {
 		g := &t.groups[i]
 		g.firstWindow, g.endWindow = i*t.layout.count/groupCount, (i+1)*t.layout.count/groupCount
 		g.stride = (countPacks(maxDigit) + 1) * laneCount
+	}
+}
+
+// Reserve takes in advance the page faults of planning rowCount full scalars.
+func (t *DigitTable) Reserve(rowCount int) {
+	if t.Reset(rowCount, rowCount, FullScalarBits); t.reservedRowCount >= rowCount {
+		return
+	}
+	t.reservedRowCount = rowCount
+	clear(t.digits)
+	for i := range t.groups {
+		g := &t.groups[i]
+		clear(resizePublic(&g.additions, countPacks(rowCount*(g.endWindow-g.firstWindow))*65/64))
 	}
 }
 

@@ -57,6 +57,7 @@ func Reserve(ctx context.Context, spanRowCount, columnCount int) {
 		select {
 		case buffer := <-segmentBuffers:
 			buffer.addends.Reserve(maxSegmentPointCount + 10*group.BlockPointCount) // Each column is padded to whole blocks.
+			buffer.digits.Reserve(group.MaxTableRowCount)
 			segmentBuffers <- buffer
 		case <-ctx.Done():
 		}
