@@ -161,3 +161,8 @@ func addAndSubtractFromDoubleAVX2(sum, difference, c, a, b, aAlias, bAlias *Elem
 	multiplyAVX2(difference, a, b, aAlias, bAlias)
 	doubleAndAddAndSubtractAVX2(sum, difference, c, difference, isNegative)
 }
+
+func squareAndSubtractAVX2(z, decrease, a, aAlias, b *Element) {
+	squareAVX2(decrease, a, aAlias)
+	subtractFromSquareAVX2(z, decrease, b)
+}

@@ -381,6 +381,50 @@ func addAndSubtractHalfAVX2(sum, difference, a, b *halfLimbs) {
 	}
 }
 
+func subtractFromSquareAVX2(z, a, b *Element) {
+	subtractFromSquareHalfAVX2(getHalf(z, 0), getHalf(a, 0), getHalf(b, 0))
+	subtractFromSquareHalfAVX2(getHalf(z, 1), getHalf(a, 1), getHalf(b, 1))
+}
+
+func subtractFromSquareHalfAVX2(z, a, b *halfLimbs) {
+	k := avx2Constants
+	unit := k.unit
+	{
+		s0 := z[0].Add(z[0]).Add(z[0].Sub(b[0].Add(a[0])))
+		s1 := z[2].Add(z[2]).Add(z[2].Sub(b[2].Add(a[2])))
+		s2 := z[4].Add(z[4]).Add(z[4].Sub(b[4].Add(a[4])))
+		s3 := z[6].Add(z[6]).Add(z[6].Sub(b[6].Add(a[6])))
+		s4 := z[8].Add(z[8]).Add(z[8].Sub(b[8].Add(a[8])))
+		c0, r0 := roundToInteger(s0), s0.Sub(roundToInteger(s0))
+		c1, r1 := roundToInteger(s1), s1.Sub(roundToInteger(s1))
+		c2, r2 := roundToInteger(s2), s2.Sub(roundToInteger(s2))
+		c3, r3 := roundToInteger(s3), s3.Sub(roundToInteger(s3))
+		c4, r4 := roundToInteger(s4), s4.Sub(roundToInteger(s4))
+		a[2] = c0.MulAdd(unit, r1)
+		a[4] = c1.MulAdd(unit, r2)
+		a[6] = c2.MulAdd(unit, r3)
+		a[8] = c3.MulAdd(unit, r4)
+		a[0] = c4.MulAdd(k.nineteenUnits, r0)
+	}
+	{
+		s0 := z[0].Sub(a[0])
+		s1 := z[2].Sub(a[2])
+		s2 := z[4].Sub(a[4])
+		s3 := z[6].Sub(a[6])
+		s4 := z[8].Sub(a[8])
+		c0, r0 := roundToInteger(s0), s0.Sub(roundToInteger(s0))
+		c1, r1 := roundToInteger(s1), s1.Sub(roundToInteger(s1))
+		c2, r2 := roundToInteger(s2), s2.Sub(roundToInteger(s2))
+		c3, r3 := roundToInteger(s3), s3.Sub(roundToInteger(s3))
+		c4, r4 := roundToInteger(s4), s4.Sub(roundToInteger(s4))
+		z[2] = c0.MulAdd(unit, r1)
+		z[4] = c1.MulAdd(unit, r2)
+		z[6] = c2.MulAdd(unit, r3)
+		z[8] = c3.MulAdd(unit, r4)
+		z[0] = c4.MulAdd(k.nineteenUnits, r0)
+	}
+}
+
 func addAndSubtractSignedAVX2(sum, difference, a, b *Element, isNegative Mask) {
 	signs0, signs1 := expandSigns(isNegative)
 	addAndSubtractSignedHalfAVX2(getHalf(sum, 0), getHalf(difference, 0), getHalf(a, 0), getHalf(b, 0), signs0)

@@ -471,7 +471,7 @@ func squareAVX512(z, a, aAlias *Element) {
 	asAVX512Limbs(z)[4] = r
 }
 
-func multiplyAndSubtractAVX512(z, a, b, aAlias, bAlias, c *Element) {
+func multiplyAndSubtractAVX512(z, a, b, aAlias, bAlias *Element) {
 	k := avx512Constants
 
 	// n[i] estimates column i divided by 2^61, and q[i] = n[i] * 2^10.
@@ -572,11 +572,11 @@ func multiplyAndSubtractAVX512(z, a, b, aAlias, bAlias, c *Element) {
 	b1x19 := b1.Mul(nineteen)
 	t0 = t0.Add(a4.Mul(b1x19))
 	t4 = t4.Add(a4.Mul(b0))
-	t0 = t0.Sub(asAVX512Limbs(c)[0])
-	t1 = t1.Sub(asAVX512Limbs(c)[1])
-	t2 = t2.Sub(asAVX512Limbs(c)[2])
-	t3 = t3.Sub(asAVX512Limbs(c)[3])
-	t4 = t4.Sub(asAVX512Limbs(c)[4])
+	t0 = t0.Sub(asAVX512Limbs(z)[0])
+	t1 = t1.Sub(asAVX512Limbs(z)[1])
+	t2 = t2.Sub(asAVX512Limbs(z)[2])
+	t3 = t3.Sub(asAVX512Limbs(z)[3])
+	t4 = t4.Sub(asAVX512Limbs(z)[4])
 
 	// One carry step gives magnitude 1.
 	mask := k.limbMask
@@ -592,7 +592,7 @@ func multiplyAndSubtractAVX512(z, a, b, aAlias, bAlias, c *Element) {
 	asAVX512Limbs(z)[4] = r
 }
 
-func squareAndSubtractAVX512(z, difference, a, aAlias, c, d *Element) {
+func squareAndSubtractAVX512(z, decrease, a, aAlias, b *Element) {
 	k := avx512Constants
 
 	// q[i] estimates column i divided by 2^51.
@@ -666,34 +666,34 @@ func squareAndSubtractAVX512(z, difference, a, aAlias, c, d *Element) {
 	t4 = t4.Add(a3.Mul(a1x2))
 	t3 = t3.Add(a2.Mul(a1x2))
 	t4 = t4.Add(a2.Mul(a2))
-	c0 := asAVX512Limbs(c)[0]
-	t0 = t0.Sub(c0).Sub(c0.Sub(asAVX512Limbs(d)[0]))
-	c1 := asAVX512Limbs(c)[1]
-	t1 = t1.Sub(c1).Sub(c1.Sub(asAVX512Limbs(d)[1]))
-	c2 := asAVX512Limbs(c)[2]
-	t2 = t2.Sub(c2).Sub(c2.Sub(asAVX512Limbs(d)[2]))
-	c3 := asAVX512Limbs(c)[3]
-	t3 = t3.Sub(c3).Sub(c3.Sub(asAVX512Limbs(d)[3]))
-	c4 := asAVX512Limbs(c)[4]
-	t4 = t4.Sub(c4).Sub(c4.Sub(asAVX512Limbs(d)[4]))
+	z0 := asAVX512Limbs(z)[0]
+	t0 = t0.Sub(z0).Sub(z0.Sub(asAVX512Limbs(b)[0]))
+	z1 := asAVX512Limbs(z)[1]
+	t1 = t1.Sub(z1).Sub(z1.Sub(asAVX512Limbs(b)[1]))
+	z2 := asAVX512Limbs(z)[2]
+	t2 = t2.Sub(z2).Sub(z2.Sub(asAVX512Limbs(b)[2]))
+	z3 := asAVX512Limbs(z)[3]
+	t3 = t3.Sub(z3).Sub(z3.Sub(asAVX512Limbs(b)[3]))
+	z4 := asAVX512Limbs(z)[4]
+	t4 = t4.Sub(z4).Sub(z4.Sub(asAVX512Limbs(b)[4]))
 
 	// One carry step gives magnitude 1.
 	mask := k.limbMask
 	r := t0.And(mask).Add(t4.ShiftAllRight(limbBits).Mul(nineteen))
 	asAVX512Limbs(z)[0] = r
-	asAVX512Limbs(difference)[0] = c0.Sub(r)
+	asAVX512Limbs(decrease)[0] = z0.Sub(r)
 	r = t1.And(mask).Add(t0.ShiftAllRight(limbBits))
 	asAVX512Limbs(z)[1] = r
-	asAVX512Limbs(difference)[1] = c1.Sub(r)
+	asAVX512Limbs(decrease)[1] = z1.Sub(r)
 	r = t2.And(mask).Add(t1.ShiftAllRight(limbBits))
 	asAVX512Limbs(z)[2] = r
-	asAVX512Limbs(difference)[2] = c2.Sub(r)
+	asAVX512Limbs(decrease)[2] = z2.Sub(r)
 	r = t3.And(mask).Add(t2.ShiftAllRight(limbBits))
 	asAVX512Limbs(z)[3] = r
-	asAVX512Limbs(difference)[3] = c3.Sub(r)
+	asAVX512Limbs(decrease)[3] = z3.Sub(r)
 	r = t4.And(mask).Add(t3.ShiftAllRight(limbBits))
 	asAVX512Limbs(z)[4] = r
-	asAVX512Limbs(difference)[4] = c4.Sub(r)
+	asAVX512Limbs(decrease)[4] = z4.Sub(r)
 }
 
 func addAVX512(z, a, b *Element) {

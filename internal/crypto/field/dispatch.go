@@ -19,7 +19,7 @@ var (
 	addAndSubtractFromDoubleLanes = selectFunction(
 		addAndSubtractFromDoubleAVX512, addAndSubtractFromDoubleAVX2, addAndSubtractFromDoublePortable)
 	multiplyAndSubtractLanes = selectFunction(multiplyAndSubtractAVX512, multiplyAndSubtractGeneric, multiplyAndSubtractGeneric)
-	squareAndSubtractLanes   = selectFunction(squareAndSubtractAVX512, squareAndSubtractGeneric, squareAndSubtractGeneric)
+	squareAndSubtractLanes   = selectFunction(squareAndSubtractAVX512, squareAndSubtractAVX2, squareAndSubtractPortable)
 	subtractRecordsLanes     = selectFunction(subtractRecordsAVX512, subtractRecordsGeneric, subtractRecordsGeneric)
 	gatherPairLanes          = selectFunction(gatherPairAVX512, gatherPairAVX2, gatherPairPortable)
 	scatterPairLanes         = selectFunction(scatterPairAVX512, scatterPairAVX2, scatterPairPortable)
@@ -112,25 +112,18 @@ func AddAndSubtractFromDouble(sum, difference, c, a, b *Element, isNegative Mask
 // Square sets z = a * a.
 func (z *Element) Square(a *Element) { squareLanes(z, a, a) }
 
-// MultiplyAndSubtract sets z = a*b - c, with magnitude 1. z must not alias c.
-func (z *Element) MultiplyAndSubtract(a, b, c *Element) { multiplyAndSubtractLanes(z, a, b, a, b, c) }
+// MultiplyAndSubtract sets z = a*b - z, with magnitude 1. It may overwrite b. No two arguments may alias.
+func (z *Element) MultiplyAndSubtract(a, b *Element) { multiplyAndSubtractLanes(z, a, b, a, b) }
 
-func multiplyAndSubtractGeneric(z, a, b, _, _, c *Element) {
-	z.Multiply(a, b)
-	z.Subtract(z, c)
+func multiplyAndSubtractGeneric(z, a, b, _, _ *Element) {
+	b.Multiply(a, b)
+	z.Subtract(b, z)
 }
 
-// SquareAndSubtract sets z = a*a - c - (c - d), with magnitude 1, and difference = c - z. Neither may alias an operand.
-func SquareAndSubtract(z, difference, a, c, d *Element) {
-	squareAndSubtractLanes(z, difference, a, a, c, d)
-}
-
-func squareAndSubtractGeneric(z, difference, a, _, c, d *Element) {
-	z.Square(a)
-	difference.Subtract(c, d)
-	z.Subtract(z, c)
-	z.Subtract(z, difference)
-	difference.Subtract(c, z)
+// SquareAndSubtract sets z = a*a - z - (z - b), with magnitude 1, and
+// decrease to the old z minus the new one. No two arguments may alias.
+func (z *Element) SquareAndSubtract(decrease, a, b *Element) {
+	squareAndSubtractLanes(z, decrease, a, a, b)
 }
 
 // Select sets z to a in the lanes of condition, and to b in the others.

@@ -91,7 +91,7 @@ func TestArithmetic(t *testing.T) {
 				func(z, a *Element) { AddAndSubtractFromDouble(new(Element), z, &b, a, &b, condition) },
 				func(i int) *big.Int { return choose(i, combineWithProduct(i, 2, 1), combineWithProduct(i, 2, -1)) }},
 			{"Square", (*Element).Square, func(i int) *big.Int { return new(big.Int).Mul(x[i], x[i]) }},
-			{"MultiplyAndSubtract", func(z, a *Element) { z.MultiplyAndSubtract(a, &b, &b) },
+			{"MultiplyAndSubtract", func(z, a *Element) { factor := *a; *z = b; z.MultiplyAndSubtract(&b, &factor) },
 				func(i int) *big.Int { return combineWithProduct(i, -1, 1) }},
 			{"Select", func(z, a *Element) { z.Select(a, &b, condition) }, func(i int) *big.Int { return choose(i, x[i], y[i]) }},
 			{"NegateIf", func(z, a *Element) { z.NegateIf(a, condition) }, func(i int) *big.Int { return choose(i, new(big.Int).Neg(x[i]), x[i]) }},
@@ -104,8 +104,8 @@ func TestArithmetic(t *testing.T) {
 			checkLanes(t, test.name+" with aliasing", &z, test.getExpected)
 		}
 		checkLanes(t, "AddAndSubtract", &sum, getSum)
-		var z, difference Element
-		SquareAndSubtract(&z, &difference, &a, &b, &sum)
+		z, difference := b, Element{}
+		z.SquareAndSubtract(&difference, &a, &sum)
 		// x^2 - y - (y - (x + y))
 		getResult := func(i int) *big.Int { return new(big.Int).Add(new(big.Int).Mul(x[i], x[i]), getDifference(i)) }
 		checkLanes(t, "SquareAndSubtract", &z, getResult)

@@ -90,6 +90,16 @@ func squarePortable(z, a, _ *Element) {
 	}
 }
 
+func squareAndSubtractPortable(z, decrease, a, _, b *Element) {
+	for lane := range LaneCount {
+		var result library.Element
+		old := &asLanes(z)[lane]
+		result.Square(&asLanes(a)[lane]).Add(&result, &asLanes(b)[lane]).Subtract(&result, old).Subtract(&result, old)
+		asLanes(decrease)[lane].Subtract(old, &result)
+		*old = result
+	}
+}
+
 func selectPortable(z, a, b *Element, condition Mask) {
 	for lane := range LaneCount {
 		asLanes(z)[lane].Select(&asLanes(a)[lane], &asLanes(b)[lane], int(condition>>lane&1))

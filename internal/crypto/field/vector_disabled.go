@@ -20,9 +20,9 @@ var (
 	addAndSubtractProductAVX512, addAndSubtractProductAVX2,
 	addAndSubtractFromDoubleAVX512, addAndSubtractFromDoubleAVX2 func(_, _, _, _, _, _, _ *Element, isNegative Mask)
 
-	multiplyAndSubtractAVX512, squareAndSubtractAVX512                   func(_, _, _, _, _, _ *Element)
-	subtractRecordsAVX512                                                func(t PairTable, difference *Pair, indices *ShortIndices, minuend *Pair, isNegative Mask)
-	gatherPairAVX512, gatherPairAVX2, scatterPairAVX512, scatterPairAVX2 func(t PairTable, pair *Pair, indices *ShortIndices)
+	multiplyAndSubtractAVX512, squareAndSubtractAVX512, squareAndSubtractAVX2 func(_, _, _, _, _ *Element)
+	subtractRecordsAVX512                                                     func(t PairTable, difference *Pair, indices *ShortIndices, minuend *Pair, isNegative Mask)
+	gatherPairAVX512, gatherPairAVX2, scatterPairAVX512, scatterPairAVX2      func(t PairTable, pair *Pair, indices *ShortIndices)
 
 	isNegativeAVX512   func(z *Element) Mask
 	compareWordsAVX512 func(a, b *Words) Mask

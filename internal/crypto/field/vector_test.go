@@ -166,7 +166,8 @@ func checkLimbArithmetic(t *testing.T, drawLimbs func(*rand.Rand, int64) (Elemen
 		AddAndSubtractProduct(&z, &difference, One, &a, &b, 0)
 		checkResult("1 + product", &z, 2, func(z, x, y *big.Int) *big.Int { return z.Add(big.NewInt(1), z.Mul(x, y)) }, x, y)
 		checkResult("1 - product", &difference, 2, func(z, x, y *big.Int) *big.Int { return z.Sub(big.NewInt(1), z.Mul(x, y)) }, x, y)
-		z.MultiplyAndSubtract(&a, &b, &b)
+		z = b
+		z.MultiplyAndSubtract(&b, new(a))
 		checkResult("product - b", &z, 1, func(z, x, y *big.Int) *big.Int { return z.Sub(z.Mul(x, y), y) }, x, y)
 		if magnitude < MaxMagnitude/2 {
 			AddAndSubtractFromDouble(&z, &difference, &a, &a, &b, AllLanes)
@@ -178,7 +179,8 @@ func checkLimbArithmetic(t *testing.T, drawLimbs func(*rand.Rand, int64) (Elemen
 		if magnitude*magnitude <= MaxMagnitude {
 			z.Square(&a)
 			checkResult("Square", &z, 1, (*big.Int).Mul, x, x)
-			SquareAndSubtract(&z, &difference, &a, &b, &b)
+			z = b
+			z.SquareAndSubtract(&difference, &a, &b)
 			checkResult("square - b", &z, 1, func(z, x, y *big.Int) *big.Int { return z.Sub(z.Mul(x, x), y) }, x, y)
 		}
 		if total := magnitude + MaxMagnitude/magnitude; total <= MaxMagnitude {

@@ -54,7 +54,7 @@ const (
 
 // pendingAddition is the addition of (x2, y2) to (x1, y1), while it awaits the inversion of its batch.
 type pendingAddition struct {
-	point field.Pair // (x1, y1)
+	point field.Pair // (x1, y1), and in the end the sum.
 	// difference is x1 - x2 [4], and y1 - y2 [2] times the x1 - x2 of each earlier addition.
 	difference field.Pair
 }
@@ -64,7 +64,6 @@ type affineAdder struct {
 	// products[i] is that of x1 - x2 over the unfinished additions whose index has parity i, or its inverse.
 	products          field.Pair
 	slopes, distances [interleavedPackCount]field.Element
-	sums              [interleavedPackCount]field.Pair
 	inverter          field.VarTimeInverter
 	additions         [maxBatchPackCount]pendingAddition
 }
@@ -98,15 +97,15 @@ func (a *affineAdder) addBatch(buckets, points field.PairTable, batch []packAddi
 		start = (end - 1) / interleavedPackCount * interleavedPackCount
 		a.finishAdditions(pending[start:end])
 		for i := end - 1; i >= start; i-- {
-			buckets.Scatter(&a.sums[i-start], &batch[i].buckets)
+			buckets.Scatter(&pending[i].point, &batch[i].buckets)
 		}
 	}
 	return true
 }
 
-// finishAdditions sets a.sums from the last unfinished additions, of which the first has an even index.
+// finishAdditions completes the last unfinished additions, of which the first has an even index.
 func (a *affineAdder) finishAdditions(pending []pendingAddition) {
-	slopes, distances, sums := a.slopes[:len(pending)], a.distances[:len(pending)], a.sums[:len(pending)]
+	slopes, distances := a.slopes[:len(pending)], a.distances[:len(pending)]
 	for i := len(pending) - 1; i >= 0; i-- {
 		inverse := &a.products[i&1]
 		slopes[i].Multiply(&pending[i].difference[1], inverse)
@@ -114,10 +113,10 @@ func (a *affineAdder) finishAdditions(pending []pendingAddition) {
 	}
 	// x3 = slope^2 - x1 - x2
 	for i := len(pending) - 1; i >= 0; i-- {
-		field.SquareAndSubtract(&sums[i][0], &distances[i], &slopes[i], &pending[i].point[0], &pending[i].difference[0])
+		pending[i].point[0].SquareAndSubtract(&distances[i], &slopes[i], &pending[i].difference[0]) // distances [3]
 	}
 	// y3 = slope*(x1 - x3) - y1
 	for i := len(pending) - 1; i >= 0; i-- {
-		sums[i][1].MultiplyAndSubtract(&slopes[i], &distances[i], &pending[i].point[1])
+		pending[i].point[1].MultiplyAndSubtract(&slopes[i], &distances[i])
 	}
 }

@@ -223,6 +223,8 @@ func (g *generator) emitAVX2() {
 	g.emitAVX2Sums("z", difference)
 	g.startHalfFunction("addAndSubtract", 0, "sum", "difference", "a", "b")
 	g.emitAVX2Sums("sum", sum, "difference", difference)
+	g.startHalfFunction("subtractFromSquare", 0, "z", "a", "b") // a holds the square, and then the decrease.
+	g.emitAVX2Sums("a", "z[#].Add(z[#]).Add(z[#].Sub(b[#].Add(a[#])))", "z", "z[#].Sub(a[#])")
 	g.emitAVX2SignedSums("addAndSubtractSigned", "a[#].Add"+signedB, "a[#].Sub"+signedB)
 	g.emitAVX2SignedSums("doubleAndAddAndSubtract", "a[#].Add(a[#]).Add"+signedB, "a[#].Add(a[#]).Sub"+signedB)
 	g.emitAVX2SignedSums("addAndSubtractAndNegate", sum, "flipSigns("+difference+", signs)")

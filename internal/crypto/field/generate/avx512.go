@@ -312,11 +312,11 @@ func (g *generator) emitAVX512() {
 		"c# := asAVX512Limbs(c)[#]\nc#, r = c#.Add(c#), int64x8{}.Sub(r).Merge(r, "+isNegative+")\n"+
 			"asAVX512Limbs(sum)[#] = c#.Add(r)\nasAVX512Limbs(difference)[#] = c#.Sub(r)")
 	g.emitAVX512Product("squareAVX512(z, a, aAlias *Element)", true, "", store)
-	g.emitAVX512Product("multiplyAndSubtractAVX512(z, a, b, aAlias, bAlias, c *Element)", false,
-		"t# = t#.Sub(asAVX512Limbs(c)[#])", store)
-	g.emitAVX512Product("squareAndSubtractAVX512(z, difference, a, aAlias, c, d *Element)", true,
-		"c# := asAVX512Limbs(c)[#]\nt# = t#.Sub(c#).Sub(c#.Sub(asAVX512Limbs(d)[#]))",
-		store+"\nasAVX512Limbs(difference)[#] = c#.Sub(r)")
+	g.emitAVX512Product("multiplyAndSubtractAVX512(z, a, b, aAlias, bAlias *Element)", false,
+		"t# = t#.Sub(asAVX512Limbs(z)[#])", store)
+	g.emitAVX512Product("squareAndSubtractAVX512(z, decrease, a, aAlias, b *Element)", true,
+		"z# := asAVX512Limbs(z)[#]\nt# = t#.Sub(z#).Sub(z#.Sub(asAVX512Limbs(b)[#]))",
+		store+"\nasAVX512Limbs(decrease)[#] = z#.Sub(r)")
 	g.emitAVX512LimbwiseFunctions()
 	g.emitTranspositions("AVX512", g.emitAVX512TranspositionCall)
 	for _, elementCount := range recordElementCounts {
