@@ -17,20 +17,33 @@ import (
 //
 // Term by term, they take m·(m+1) sums of n ciphertexts. This file uses the
 // Toom-Cook method: it evaluates D at 2m nodes, with one such sum each, and
-// interpolates. The nodes are ±2^e for small e, so that rows(X) takes few doublings.
+// interpolates. The nodes are 0, ∞ and ±2^e for small e, so that rows(X) takes few doublings.
+// A polynomial's value at ∞ is its leading coefficient.
 
 // pointGetter returns a point of the padded output list, by its position in the range.
 type pointGetter func(position, column int) *group.CompactPoint
 
+// loadCoefficient sets rows to entries [start, end) of the coefficient of X^degree in rows(X), whose vectors have length entries.
+func (getOutput pointGetter) loadCoefficient(rows *group.Matrix, degree, length, start, end int) {
+	first := (m-1-degree)*length + start
+	rows.LoadEach(end-start, ColumnCount, func(index int) *group.CompactPoint {
+		return getOutput(first+index/ColumnCount, index%ColumnCount)
+	})
+}
+
 // nodePair is the two nodes ±2^numeratorLog / 2^denominatorLog.
 type nodePair struct{ numeratorLog, denominatorLog int }
 
-// getNodePair returns one of the m pairs, the most expensive first: ±16, ±1/8, ±8, ..., ±2, ±1.
+// finitePairCount is the number of nodePairs. The nodes 0 and ∞ follow them.
+const finitePairCount = m - 1
+
+// getNodePair returns a pair, the most expensive first: ±1/8, ±8, ..., ±2, ±1.
 func getNodePair(index int) nodePair {
-	if rank := m - index; rank%2 == 0 {
+	rank := finitePairCount - index
+	if rank%2 == 0 {
 		return nodePair{numeratorLog: rank / 2}
 	}
-	return nodePair{denominatorLog: (m - index) / 2}
+	return nodePair{denominatorLog: rank / 2}
 }
 
 var two, half = batch.NewScalar(2), group.HalveScalar(new(group.Scalar), one)
@@ -51,10 +64,7 @@ func (pair nodePair) evaluateRows(
 		for k, term := range terms {
 			degree := 2*k + parity
 			coefficients[k] = new(big.Int).Lsh(big.NewInt(1), uint(pair.numeratorLog*degree+pair.denominatorLog*(m-1-degree)))
-			first := (m-1-degree)*length + start
-			term.LoadEach(end-start, ColumnCount, func(index int) *group.CompactPoint {
-				return getOutput(first+index/ColumnCount, index%ColumnCount)
-			})
+			getOutput.loadCoefficient(term, degree, length, start, end)
 		}
 		part.VarTimeCombine(coefficients, terms)
 	}
@@ -69,6 +79,13 @@ func (p *Prover) evaluateDiagonalPolynomial(ctx context.Context, getOutput point
 	shape := msm.Shape{ColumnCount: ColumnCount, ScalarBits: group.FullScalarBits}
 	sums, err := msm.VarTimeAccumulate(ctx, m, p.length, []msm.Shape{shape, shape},
 		func(space *batch.Workspace, accumulators []*group.Accumulator, job, start, end int) error {
+			if job == finitePairCount {
+				getOutput.loadCoefficient(&space.Points, 0, p.length, start, end)
+				accumulators[0].VarTimeAdd(&space.Points, p.multiExponentiation.nonce[start:end])
+				getOutput.loadCoefficient(&space.Points, m-1, p.length, start, end)
+				accumulators[1].VarTimeAdd(&space.Points, p.exponents[m-1][start:end])
+				return nil
+			}
 			pair := getNodePair(job)
 			var positiveExponents, negativeExponents [group.BlockPointCount]group.Scalar
 			defer clear(positiveExponents[:])
@@ -105,26 +122,32 @@ func (p *Prover) evaluateExponents(positive, negative []group.Scalar, node *grou
 
 // getInterpolationMatrix returns the matrix whose row k turns the result of
 // evaluateDiagonalPolynomial into D_k. Column i holds the coefficients of the
-// Lagrange polynomial of node i, divided by its denominator^(m-1).
+// Lagrange polynomial of node i among the finite nodes, divided by its denominator^(m-1).
+// The last column holds those of the monic polynomial whose roots are the finite nodes.
 var getInterpolationMatrix = sync.OnceValue(func() *[2 * m][2 * m]group.Scalar {
 	var nodes []*group.Scalar
-	for index := range m {
+	for index := range finitePairCount {
 		node := getNodePair(index).getNode()
 		nodes = append(nodes, node, negate(node))
 	}
+	nodes = append(nodes, new(group.Scalar))
 	var matrix [2 * m][2 * m]group.Scalar
-	for i, node := range nodes {
-		polynomial := [2 * m]group.Scalar{*one}
-		for _, root := range slices.Concat(nodes[:i], nodes[i+1:]) {
+	for i := range matrix {
+		polynomial, scale := [2 * m]group.Scalar{*one}, one
+		for index, root := range nodes {
 			// Multiply by X - root.
 			var lower group.Scalar
-			for k, coefficient := range polynomial {
-				polynomial[k].Subtract(&lower, multiply(&coefficient, root))
-				lower = coefficient
+			for k := 0; k < len(polynomial) && index != i; k++ {
+				lower, polynomial[k] = polynomial[k], *new(group.Scalar).Subtract(&lower, multiply(&polynomial[k], root))
 			}
 		}
-		value := evaluatePolynomial(polynomial[:], node)
-		scale := multiply(value.Invert(&value), computePower(half, getNodePair(i/2).denominatorLog*(m-1)))
+		if i < len(nodes) {
+			value := evaluatePolynomial(polynomial[:], nodes[i])
+			scale = value.Invert(&value)
+		}
+		if i < 2*finitePairCount {
+			scale.Multiply(scale, computePower(half, getNodePair(i/2).denominatorLog*(m-1)))
+		}
 		for k := range polynomial {
 			matrix[k][i].Multiply(&polynomial[k], scale)
 		}
