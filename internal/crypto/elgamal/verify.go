@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync"
 
 	"github.com/gtank/ristretto255"
 
@@ -50,13 +51,14 @@ func VerifyBatch(networkID [32]byte, encryptions []Encryption) []error {
 //	(E1) sG  = W  + cA
 //	(E2) sG' = W' + cA',
 //
-// multiplied by a random 128-bit weight z, or by 0 if an encoding is invalid.
+// multiplied by independent random 128-bit weights z and z', or by 0 if an encoding is invalid.
+// Each slice has two entries for each encryption, so both equations share one sum.
 type proofTerms struct {
-	statements  []group.CompactPoint // A and A' for each encryption.
-	commitments []group.CompactPoint // W and W' for each encryption.
-	weights     []group.Scalar       // z
-	challenges  []group.Scalar       // zc
-	responses   []group.Scalar       // zs
+	statements  []group.CompactPoint // A and A'
+	commitments []group.CompactPoint // W and W'
+	weights     []group.Scalar       // z and z'
+	challenges  []group.Scalar       // zc and z'c
+	responses   []group.Scalar       // zs and z's
 
 	networkID   *[32]byte
 	encryptions []Encryption
@@ -69,9 +71,9 @@ func decodeProofs(networkID *[32]byte, encryptions []Encryption, verdicts []erro
 	terms := &proofTerms{
 		statements:  make([]group.CompactPoint, 2*count),
 		commitments: make([]group.CompactPoint, 2*count),
-		weights:     make([]group.Scalar, count),
-		challenges:  make([]group.Scalar, count),
-		responses:   make([]group.Scalar, count),
+		weights:     make([]group.Scalar, 2*count),
+		challenges:  make([]group.Scalar, 2*count),
+		responses:   make([]group.Scalar, 2*count),
 		networkID:   networkID,
 		encryptions: encryptions,
 		verdicts:    verdicts,
@@ -87,9 +89,12 @@ func decodeProofs(networkID *[32]byte, encryptions []Encryption, verdicts []erro
 			verdicts[i] = ErrInvalidEncoding
 			continue
 		}
-		terms.weights[i] = seed.DeriveWeight(i)
-		terms.challenges[i].Multiply(&terms.weights[i], encryptions[i].deriveChallenge(networkID))
-		terms.responses[i].Multiply(&terms.weights[i], &response)
+		challenge := encryptions[i].deriveChallenge(networkID)
+		for k := 2 * i; k < 2*i+2; k++ {
+			terms.weights[k] = seed.DeriveWeight(k)
+			terms.challenges[k].Multiply(&terms.weights[k], challenge)
+			terms.responses[k].Multiply(&terms.weights[k], &response)
+		}
 	}
 	return terms
 }
@@ -155,23 +160,33 @@ func (e *Encryption) checkProof(networkID *[32]byte) error {
 	return nil
 }
 
-// checkSums reports whether the weighted sums over [start, end) hold.
+// getProofBases returns G and G'.
+var getProofBases = sync.OnceValue(func() []group.CompactPoint {
+	var bases group.Matrix
+	bases.SetPoints([]*group.Point{ristretto255.NewGeneratorElement(), proofGenerator}, 1)
+	points := make([]group.CompactPoint, 2)
+	bases.Store(points)
+	return points
+})
+
+// checkSums reports whether the weighted sum over [start, end) holds:
+//
+//	Σ (zW + z'W') + Σ (zcA + z'cA') - (Σ zs)G - (Σ z's)G' = 0.
 func (t *proofTerms) checkSums(start, end int) bool {
 	space := workspaces.Get().(*workspace)
 	defer workspaces.Put(space)
-	points := &space.pairs
-	points.Load(t.statements[2*start:2*end], 2)
-	statements := points.VarTimeSumRows(t.challenges[start:end])
-	points.Load(t.commitments[2*start:2*end], 2)
-	commitments := points.VarTimeSumRows(t.weights[start:end])
-	var response group.Scalar
-	for i := start; i < end; i++ {
-		response.Add(&response, &t.responses[i])
+	points, count := &space.pairs, 2*(end-start)
+	scalars := append(slices.Clip(t.challenges[2*start:2*end]), group.Scalar{}, group.Scalar{})
+	for k := range count {
+		scalars[count+k%2].Subtract(&scalars[count+k%2], &t.responses[2*start+k])
 	}
-	// (E1) (Σ zs)G = Σ zW + Σ zcA
-	if batch.MultiplyGenerator(&response).Equal(batch.AddPoints(commitments[0], statements[0])) != 1 {
-		return false
-	}
-	// (E2) (Σ zs)G' = Σ zW' + Σ zcA'
-	return batch.MultiplyPoint(&response, proofGenerator).Equal(batch.AddPoints(commitments[1], statements[1])) == 1
+	points.LoadEach(len(scalars), 1, func(k int) *group.CompactPoint {
+		if k >= count {
+			return &getProofBases()[k-count]
+		}
+		return &t.statements[2*start+k]
+	})
+	statements := points.VarTimeSumRows(scalars)[0]
+	points.Load(t.commitments[2*start:2*end], 1)
+	return batch.IsIdentity(statements.Add(statements, points.VarTimeSumRows(t.weights[2*start : 2*end])[0]))
 }
