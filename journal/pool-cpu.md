@@ -100,7 +100,23 @@ With 16 threads on three cores the first ratio was 0.89 to 0.92, because a threa
 | Gathering a bucket again, in place of keeping it until the inversion | 0.91 to 0.92 |
 | No final sum of the buckets, which bounds the gain of keeping them between segments: 12, 13, 14 and 15 bits | 0.81, 0.81, 0.79, 0.81 |
 
+Later changes, each by itself:
+
+| Change | Gain |
+|---|---|
+| A batch's conflicts are found 64 at a time, before any digit moves | Planning fell from 10.5% to 6.2% of the sum's profile. The ratio above did not move beyond its noise. |
+| Buckets are updated in place, with two carry steps fewer for AVX2 | 0.88 (0.77 to 0.95) with AVX2, from 0.92 |
+| The plans' memory is reserved before the cutoff | Its page faults were 0.6 µs a row in a profile of 100,000 rows on two workers. |
+| The prover's diagonals use the nodes 0 and ∞ in place of ±16 | 60 of 272 point operations for each entry, or 0.4 µs by count. `BenchmarkCascade` proved in 0.94, 0.96 and 1.03 of the time. |
+
+With all of these, `BenchmarkCascade` verified 60,000 rows in 0.92 to 0.93 of the time, in three pairs that shared a core each.
+
 Rows sorted by bucket would need 16 windows and no scatter. But a random read of a cache line takes 11 to 21 ns here from 8 MB on, with or without huge pages, and 2 to 4 ns up to 4 MB.
+
+## Verifying submissions
+
+`BenchmarkVerifySubmissions` takes about 400 µs for a pass and 13.5 for each submission, of which the 14 square roots are 6. Both equations of a proof now share one sum, with a weight each, and
+the two generators are terms of it. In three pairs, passes of 4, 16 and 48 took 0.75, 0.82 and 0.90 of the time. From 128 on the gain is inside the noise, so a burst gains nothing.
 
 ## Attempts that failed
 
@@ -116,6 +132,10 @@ None was committed.
 | Huge pages for a sum's points, for its buckets, for both | 1%, 2%, 6% of the inner loop. Go's heap offers no lasting way to ask for them. |
 | Two, three or eight interleaved square roots | 3%, 0% and 0% slower than four |
 | An AVX2 multiplication without spills, which stores limbs early and reloads one operand | 3 to 5% slower, and a squaring 7 to 13%. Not timed on Zen 3, where a model of its scheduler predicted worse. |
+| Affine additions for the prover's secret sums, with plans padded to a fixed shape and a blinded inversion | Two columns 0.87 at 37,500 rows and 0.90 at 20,000; one column 1.02 and 1.08. That is 0.5 µs, for a new argument about timing. |
+| Affine additions with eight columns in the lanes, which need no transposition | 0.86 to 0.95 of the old sum for ten columns, against 0.85. Their buckets of 640 bytes need 29 additions a term in place of 23. |
+| Vector transpositions for encodings and compact points | Decoding and a hop 1.00, storing 1.3 |
+| Loading compact points in runs that are read ahead | 16 ns in place of 19, or 0.2 µs a row |
 | Doubling or adding two or four packs in turn | Doublings 2 to 5% faster, additions unchanged: one pack is not bound by latency. |
 | A Bos-Coster chain for the projection | 363 additions, against 237 and 128 doublings |
 | A peer's clock in a header, so that the response is one frame | No change from 85 µs a reading on one core, or 230 across cores |
@@ -128,6 +148,9 @@ Only counted:
 | Lists and shares of large rounds in memory | 2 µs | 2 GB more for each worker, and a copy to disk for the list that turns out to be the last |
 | Batched affine additions for sums or shares | 10 to 15% of those | An inversion takes as long as 30 additions, so a batch that amortizes it overflows the L2 cache. |
 | Gathering nine columns of the input list in one pass | 0.7 µs | Not built. It is off the critical path of eight operators. |
+| One sum over the generators for all eight proofs | 0.85 µs | An invalid proof would be found only after the last one. |
+| Combs with six teeth | 4% of the shares | A lookup in 32 entries would cost AVX2 12%. |
+| Affine additions for the projection | None | A batch needs 1,024 rows, whose tables take 2.6 MB. |
 | A connection of its own for clock readings | 1 µs | Not built |
 | One sum for the two lists beside an operator's own shuffle | 1.5 µs | Its weights would depend on the permutation. |
 
