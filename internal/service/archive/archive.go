@@ -23,8 +23,6 @@ import (
 	"errors"
 	"log/slog"
 	"os"
-	"path/filepath"
-	"strconv"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -117,9 +115,20 @@ type Archive struct {
 	cancel   context.CancelFunc
 	workers  sync.WaitGroup
 
+	directory dataDirectory
+	records   *recordStore
+	manifests manifestSigner
+	inventory *inventory
+	growth    *growthMeter
+	*evidenceStore
+
+	publisher *publisher
+	scanner   *scanner
+	pruner    *pruner
+	uploader  *uploader
+
 	bucket atomic.Pointer[Bucket]
-	// uploads waits for the bucket, and copies for a second copy in the Storage.
-	uploads, copies *backlog
+	copies *backlog // The rounds that wait for a second copy in the Storage.
 
 	chunkHashes chunkHashCache
 	// objectChunkHashes is for the files in the bucket, which can be slow.
@@ -127,79 +136,57 @@ type Archive struct {
 	// recentChunkHashes is for the files that a round or a lagging peer waits for. Downloads
 	// of older files neither delay nor evict them.
 	recentChunkHashes chunkHashCache
-	recordMutexes     [2 * maxConcurrentRecords]sync.Mutex
 	// storageMutexes, by round, keep a removal from the Storage apart from a move into it.
 	storageMutexes [2 * maxConcurrentRecords]sync.Mutex
-	// readErrorTimes maps each round whose record has read errors to the time.Time of the first.
-	readErrorTimes sync.Map
-
-	// These fields belong to the ordered jobs.
-	prepared        preparedFiles
-	lastPublishedAt time.Time
-	loggedAt        map[string]time.Time // By message of logRetriedFailure.
-
-	mutex       sync.Mutex
-	lastJobDone chan struct{}
-	latestRound uint64
-	advanced    chan struct{} // Closed and replaced when latestRound changes.
-	growth      growthEstimate
-	// missingRounds holds the published rounds whose transcript is missing or damaged.
-	// The rounds up to unscannedRound have not been looked at yet, and count as missing.
-	missingRounds  RoundSet
-	unscannedRound uint64
-	// The rounds on absent workers and in a failed bucket count as missing too, but need no repair.
-	unreachableRounds, offlineRounds RoundSet
-	contents                         *Contents // Nil after a change of what it derives from.
-	// firstRetainedRound starts at loadFirstRetainedRound. The first scan lowers it to the oldest stored transcript.
-	firstRetainedRound uint64
-	prunableBytes      map[uint64]int64 // By round. Empty without a retention.
-	isPruningBlocked   bool
-
-	evidence evidenceSet
 }
 
 // Open returns the archive in config.Directory. Its first call must be StartScans.
 func Open(config Config) (*Archive, error) {
+	directory := dataDirectory(config.Directory)
 	a := &Archive{
-		config:         config,
-		lastJobDone:    make(chan struct{}),
-		latestRound:    config.PublishedRound,
-		advanced:       make(chan struct{}),
-		loggedAt:       make(map[string]time.Time),
-		uploads:        newBacklog(),
-		copies:         newBacklog(),
-		unscannedRound: config.PublishedRound,
-		prunableBytes:  make(map[uint64]int64),
+		config:        config,
+		directory:     directory,
+		records:       &recordStore{directory: directory, networkID: config.Network.ID},
+		manifests:     manifestSigner{directory, config.Network, config.Signer, config.FindEarlierSigner},
+		growth:        new(growthMeter),
+		evidenceStore: &evidenceStore{directory: directory, logger: config.Logger},
+		copies:        newBacklog(),
+	}
+	a.publisher = &publisher{archive: a, loggedAt: map[string]time.Time{}}
+	a.scanner, a.pruner, a.uploader = &scanner{a}, &pruner{archive: a}, &uploader{a, newBacklog()}
+	a.inventory = newInventory(config.PublishedRound, a.pruner.loadFirstRetainedRound(), config.Retention == 0)
+	if config.Retention > 0 {
+		a.growth.prunableBytes = map[uint64]int64{}
 	}
 	a.bucket.Store(config.Bucket)
-	a.firstRetainedRound = a.loadFirstRetainedRound()
-	close(a.lastJobDone)
-	if err := os.RemoveAll(a.getPath(incomingName)); err != nil {
+	if err := os.RemoveAll(a.directory.getPath(incomingName)); err != nil {
 		return nil, err
 	}
 	for _, name := range []string{RoundsName, evidenceName} {
-		if err := durable.MakeDirectory(a.getPath(name), directoryMode); err != nil {
+		if err := durable.MakeDirectory(a.directory.getPath(name), directoryMode); err != nil {
 			return nil, err
 		}
 	}
 	// scanRounds does the same for the published rounds.
-	for _, directory := range []string{a.getPath(), a.getPath(evidenceName), a.getRoundDirectory(config.PublishedRound + 1)} {
+	for _, directory := range []string{a.directory.getPath(), a.directory.getPath(evidenceName), a.directory.getRoundDirectory(config.PublishedRound + 1)} {
 		a.removeLeftoverFiles(directory)
 	}
 	if err := a.loadEvidence(); err != nil {
 		return nil, err
 	}
 	a.ctx, a.cancel = context.WithCancel(context.Background())
-	a.logFailure("cannot store the first retained round", a.firstRetainedRound, a.storeWatermark())
+	a.logFailure("cannot store the first retained round", a.inventory.getFirstRetainedRound(), a.pruner.storeWatermark())
 	return a, nil
 }
 
 // StartScans sets the repairer, and looks for missing and damaged files until Close.
 func (a *Archive) StartScans(repairer Repairer) {
 	a.repairer = repairer
-	a.workers.Go(a.scanRounds)
-	a.workers.Go(a.scrubRounds)
-	a.workers.Go(func() { a.runBacklog(a.uploads, "cannot move a round to the bucket yet", a.uploadRound) })
+	a.workers.Go(a.scanner.scanRounds)
+	a.workers.Go(a.scanner.scrubRounds)
+	a.workers.Go(func() {
+		a.runBacklog(a.uploader.uploads, "cannot move a round to the bucket yet", a.uploader.uploadRound)
+	})
 	a.workers.Go(func() { a.runBacklog(a.copies, "cannot make a second copy of a round yet", a.copyRound) })
 }
 
@@ -214,14 +201,14 @@ func (a *Archive) Close() {
 func (a *Archive) Start(job machine.Job) {
 	switch job := job.(type) {
 	case publish.PrepareTranscript:
-		a.startOrdered(func() {
+		a.publisher.startOrdered(func() {
 			// WriteTranscript repeats a preparation that failed.
-			a.logFailure("cannot write the round's input files", job.Round, a.prepareTranscript(job.Draft))
+			a.logFailure("cannot write the round's input files", job.Round, a.publisher.prepareTranscript(job.Draft))
 		})
 	case publish.WriteTranscript:
-		a.startOrdered(func() {
-			err := a.writeTranscript(job)
-			a.logRetriedFailure("cannot write the transcript", job.Round, err)
+		a.publisher.startOrdered(func() {
+			err := a.publisher.writeTranscript(job)
+			a.publisher.logRetriedFailure("cannot write the transcript", job.Round, err)
 			// An empty round has no cascade files, so its success says nothing about those.
 			if a.config.ReportResult("store a transcript", err); job.Count > 0 {
 				a.config.ReportResult("store a transcript with shuffles", err)
@@ -229,9 +216,9 @@ func (a *Archive) Start(job machine.Job) {
 			a.config.Deliver(publish.TranscriptWritten{Round: job.Round, Err: err})
 		})
 	case publish.PublishRounds:
-		a.startOrdered(func() {
-			round, err := job.Headers[len(job.Headers)-1].Round, a.publishRounds(job.Headers)
-			a.logRetriedFailure("cannot publish the round yet", round, err)
+		a.publisher.startOrdered(func() {
+			round, err := job.Headers[len(job.Headers)-1].Round, a.publisher.publishRounds(job.Headers)
+			a.publisher.logRetriedFailure("cannot publish the round yet", round, err)
 			a.config.ReportResult("publish a round", err)
 			a.config.Deliver(publish.RoundsPublished{Round: round, Err: err})
 		})
@@ -242,32 +229,9 @@ func (a *Archive) Start(job machine.Job) {
 	}
 }
 
-// startOrdered calls run in the background, after all earlier ordered jobs.
-func (a *Archive) startOrdered(run func()) {
-	a.mutex.Lock()
-	defer a.mutex.Unlock()
-	previousDone, done := a.lastJobDone, make(chan struct{})
-	a.lastJobDone = done
-	a.workers.Go(func() {
-		defer close(done)
-		if <-previousDone; a.ctx.Err() == nil {
-			run()
-		}
-	})
-}
-
 func (a *Archive) logFailure(message string, round uint64, err error) {
 	if err != nil && a.ctx.Err() == nil {
 		a.config.Logger.Warn(message, "round", round, "error", err)
-	}
-}
-
-// logRetriedFailure is logFailure for an ordered job that is retried several times a second.
-func (a *Archive) logRetriedFailure(message string, round uint64, err error) {
-	const logInterval = 10 * time.Second
-	if err != nil && time.Since(a.loggedAt[message]) >= logInterval {
-		a.loggedAt[message] = time.Now()
-		a.logFailure(message, round, err)
 	}
 }
 
@@ -279,21 +243,4 @@ func (a *Archive) sleep(duration time.Duration) bool {
 	case <-time.After(duration):
 		return true
 	}
-}
-
-func (a *Archive) getPath(names ...string) string {
-	return filepath.Join(a.config.Directory, filepath.Join(names...))
-}
-
-// GetRoundDirectory returns the directory of round in the data directory dataPath.
-func GetRoundDirectory(dataPath string, round uint64) string {
-	return filepath.Join(dataPath, RoundsName, strconv.FormatUint(round, 10))
-}
-
-func (a *Archive) getRoundDirectory(round uint64) string {
-	return GetRoundDirectory(a.config.Directory, round)
-}
-
-func (a *Archive) getFilePath(round uint64, name string) string {
-	return filepath.Join(a.getRoundDirectory(round), name)
 }

@@ -2,6 +2,7 @@ package archive
 
 import (
 	"fmt"
+	"log/slog"
 	"os"
 	"path/filepath"
 	"slices"
@@ -17,9 +18,13 @@ import (
 // proof is conclusive, and each can hold two lists.
 const maxEvidencePerKind = 4
 
-type evidenceSet struct {
-	writeMutex sync.Mutex
-	items      atomic.Pointer[[]roundrecord.Evidence]
+// evidenceStore keeps the proofs of misbehaviour. It is safe for concurrent use.
+type evidenceStore struct {
+	directory   dataDirectory
+	logger      *slog.Logger
+	chunkHashes chunkHashCache
+	writeMutex  sync.Mutex
+	items       atomic.Pointer[[]roundrecord.Evidence]
 }
 
 // EvidenceKey identifies an item of stored evidence.
@@ -52,19 +57,19 @@ func (k EvidenceKey) IsCoveredBy(storedKeys []EvidenceKey) bool {
 }
 
 // ListEvidenceKeys returns the keys of the stored evidence.
-func (a *Archive) ListEvidenceKeys() (keys []EvidenceKey) {
-	for _, item := range a.GetEvidence() {
+func (e *evidenceStore) ListEvidenceKeys() (keys []EvidenceKey) {
+	for _, item := range e.GetEvidence() {
 		keys = append(keys, NewEvidenceKey(item))
 	}
 	return keys
 }
 
 // GetEvidence returns the stored evidence. The result must not be modified.
-func (a *Archive) GetEvidence() []roundrecord.Evidence { return *a.evidence.items.Load() }
+func (e *evidenceStore) GetEvidence() []roundrecord.Evidence { return *e.items.Load() }
 
 // MeasureEvidence returns the size of all stored evidence in bytes.
-func (a *Archive) MeasureEvidence() (size int64, err error) {
-	entries, err := os.ReadDir(a.getPath(evidenceName))
+func (e *evidenceStore) MeasureEvidence() (size int64, err error) {
+	entries, err := os.ReadDir(e.directory.getPath(evidenceName))
 	for _, entry := range entries {
 		if info, err := entry.Info(); err == nil { // A temporary file may be gone.
 			size += info.Size()
@@ -73,29 +78,29 @@ func (a *Archive) MeasureEvidence() (size int64, err error) {
 	return size, err
 }
 
-func (a *Archive) loadEvidence() error {
-	entries, err := os.ReadDir(a.getPath(evidenceName))
+func (e *evidenceStore) loadEvidence() error {
+	entries, err := os.ReadDir(e.directory.getPath(evidenceName))
 	var items []roundrecord.Evidence
 	for _, entry := range entries {
 		if filepath.Ext(entry.Name()) != ".json" {
 			continue
 		}
 		var evidence roundrecord.Evidence
-		if err := readEnvelope(a.getPath(evidenceName, entry.Name()), &evidence); durable.IsLocalFailure(err) {
+		if err := readEnvelope(e.directory.getPath(evidenceName, entry.Name()), &evidence); durable.IsLocalFailure(err) {
 			return err
 		} else if err != nil {
-			a.config.Logger.Error("stored evidence is damaged and is not served", "error", err)
+			e.logger.Error("stored evidence is damaged and is not served", "error", err)
 			continue
 		}
 		items = append(items, evidence)
 	}
-	a.evidence.items.Store(&items)
+	e.items.Store(&items)
 	return err
 }
 
 // SaveEvidence stores evidence, whose files are in directory under their hashes. Repeated evidence is ignored.
-func (a *Archive) SaveEvidence(evidence roundrecord.Evidence, directory string) error {
-	return a.storeEvidence(evidence, func(hash protocol.Hash, path string) error {
+func (e *evidenceStore) SaveEvidence(evidence roundrecord.Evidence, directory string) error {
+	return e.storeEvidence(evidence, func(hash protocol.Hash, path string) error {
 		return durable.LinkOrCopy(filepath.Join(directory, hash.String()), path)
 	})
 }
@@ -106,33 +111,33 @@ func (a *Archive) SaveBatchEvidence(evidence roundrecord.Evidence, body []byte) 
 	a.logFailure("cannot store evidence", evidence.Round, err)
 }
 
-func (a *Archive) storeEvidence(evidence roundrecord.Evidence, createFile func(hash protocol.Hash, path string) error) error {
-	a.evidence.writeMutex.Lock()
-	defer a.evidence.writeMutex.Unlock()
-	items, key := a.GetEvidence(), NewEvidenceKey(evidence)
-	if key.IsCoveredBy(a.ListEvidenceKeys()) {
+func (e *evidenceStore) storeEvidence(evidence roundrecord.Evidence, createFile func(hash protocol.Hash, path string) error) error {
+	e.writeMutex.Lock()
+	defer e.writeMutex.Unlock()
+	items, key := e.GetEvidence(), NewEvidenceKey(evidence)
+	if key.IsCoveredBy(e.ListEvidenceKeys()) {
 		return nil
 	}
-	a.config.Logger.Error("found proof of misbehaviour", "kind", evidence.Kind, "accused", evidence.Operator, "round", evidence.Round)
+	e.logger.Error("found proof of misbehaviour", "kind", evidence.Kind, "accused", evidence.Operator, "round", evidence.Round)
 	for _, hash := range evidence.Files() {
-		if err := createFile(hash, a.getPath(evidenceName, hash.String())); err != nil {
+		if err := createFile(hash, e.directory.getPath(evidenceName, hash.String())); err != nil {
 			return err
 		}
 	}
-	if err := durable.SyncDirectory(a.getPath(evidenceName)); err != nil {
+	if err := durable.SyncDirectory(e.directory.getPath(evidenceName)); err != nil {
 		return err
 	}
-	if err := writeEnvelope(a.getPath(evidenceName, key.FormatName()), evidence, durable.WriteFile); err != nil {
+	if err := writeEnvelope(e.directory.getPath(evidenceName, key.FormatName()), evidence, durable.WriteFile); err != nil {
 		return err
 	}
 	items = append(slices.Clip(items), evidence)
-	a.evidence.items.Store(&items)
+	e.items.Store(&items)
 	return nil
 }
 
 // OpenEvidenceFile opens a file that stored evidence names.
-func (a *Archive) OpenEvidenceFile(hash protocol.Hash) (*File, error) {
-	path := a.getPath(evidenceName, hash.String())
+func (e *evidenceStore) OpenEvidenceFile(hash protocol.Hash) (*File, error) {
+	path := e.directory.getPath(evidenceName, hash.String())
 	info, err := os.Stat(path)
 	if err != nil {
 		return nil, err
@@ -142,5 +147,5 @@ func (a *Archive) OpenEvidenceFile(hash protocol.Hash) (*File, error) {
 		return nil, err
 	}
 	entry := protocol.ManifestEntry{Name: hash.String(), Size: info.Size(), Hash: hash}
-	return a.chunkHashes.checkReads(file, entry, func(err error) error { return err })
+	return e.chunkHashes.checkReads(file, entry, func(err error) error { return err })
 }

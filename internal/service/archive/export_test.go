@@ -33,7 +33,9 @@ func OpenEntry(a *Archive, round uint64, entry protocol.ManifestEntry) error {
 }
 
 // SetLastPublicationTime acts as a publication by a clock that showed publishedAt.
-func SetLastPublicationTime(a *Archive, publishedAt time.Time) { a.lastPublishedAt = publishedAt }
+func SetLastPublicationTime(a *Archive, publishedAt time.Time) {
+	a.publisher.lastPublishedAt = publishedAt
+}
 
 // ScrubRound is the scrub of round that reads its objects.
-func (a *Archive) ScrubRound(round uint64) { a.scrubRound(round, true) }
+func (a *Archive) ScrubRound(round uint64) { a.scanner.scrubRound(round, true) }

@@ -27,7 +27,7 @@ func TestEstimateCountsWhatPruningWillFree(t *testing.T) {
 			if round < test.firstEmptyRound || round > test.lastEmptyRound {
 				stored.Files = []protocol.ManifestEntry{{Size: transcriptSize}}
 			}
-			a.recordGrowth(stored, 0)
+			a.growth.addRound(stored, 0)
 		}
 		if days, _ := a.EstimateDaysLeft(test.freeTranscriptCount * transcriptSize); math.Abs(days-test.expectedDays) > 1 {
 			t.Errorf("%s: %v days are left, expected %v", name, days, test.expectedDays)
@@ -55,7 +55,7 @@ func TestEstimateFollowsTheDiskThatFillsFirst(t *testing.T) {
 		a := cryptotest.Must(Open(Config{Storage: storage, Directory: t.TempDir(), Network: network, PublishedRound: 1}))
 		stored := newRecord(protocol.Header{Round: 1})
 		stored.Files = []protocol.ManifestEntry{{Name: "local", Size: localSize}, {Name: "external", Size: externalSize}}
-		a.recordGrowth(stored, externalSize)
+		a.growth.addRound(stored, externalSize)
 		if days, _ := a.EstimateDaysLeft(test.localRoundCount * localSize); math.Abs(days-20) > 0.1 {
 			t.Errorf("%v days are left with room for %+v, expected 20", days, test)
 		}

@@ -21,6 +21,6 @@ func (a *Archive) OpenInputIndex(round uint64) (StoredFile, error) {
 
 // StoreInputIndex replaces the index of a published round, without a sync.
 func (a *Archive) StoreInputIndex(round uint64, nodes []byte) error {
-	defer a.queueUpload(round)
-	return durable.WriteUnsynced(a.getFilePath(round, InputIndexName), nodes, fileMode)
+	defer a.uploader.queueUpload(round)
+	return durable.WriteUnsynced(a.directory.getFilePath(round, InputIndexName), nodes, fileMode)
 }

@@ -43,7 +43,7 @@ func (t VerifiedTranscript) ListNewFiles() []protocol.ManifestEntry {
 // CreateIncomingDirectory returns a new directory from which files can be renamed into a
 // round's. The caller removes it, or else the next Open does.
 func (a *Archive) CreateIncomingDirectory() (string, error) {
-	return CreateDirectoryIn(a.getPath(incomingName))
+	return CreateDirectoryIn(a.directory.getPath(incomingName))
 }
 
 // CreateDirectoryIn returns a new directory in parent, which need not exist.
@@ -56,7 +56,7 @@ func CreateDirectoryIn(parent string) (string, error) {
 
 // CopyFile puts a synced copy of a file of round into directory. It fails unless that file matches entry.
 func (a *Archive) CopyFile(round uint64, entry protocol.ManifestEntry, directory string) error {
-	path := a.getFilePath(round, entry.Name)
+	path := a.directory.getFilePath(round, entry.Name)
 	if err := CheckFile(path, entry); err != nil {
 		return err
 	}
@@ -71,7 +71,7 @@ func (a *Archive) IsInBucket(round uint64) bool { return a.readBucket(round) != 
 func (a *Archive) InstallTranscript(round uint64, transcript VerifiedTranscript, directory string) error {
 	err := a.replaceTranscript(round, transcript, func(*record) error {
 		for _, entry := range transcript.Files {
-			if err := os.Rename(filepath.Join(directory, entry.Name), a.getFilePath(round, entry.Name)); err != nil {
+			if err := os.Rename(filepath.Join(directory, entry.Name), a.directory.getFilePath(round, entry.Name)); err != nil {
 				return err
 			}
 		}
@@ -85,7 +85,7 @@ func (a *Archive) InstallTranscript(round uint64, transcript VerifiedTranscript,
 
 // InstallStoredTranscript is InstallTranscript once a machine of the Storage has all of transcript.ListNewFiles.
 func (a *Archive) InstallStoredTranscript(round uint64, transcript VerifiedTranscript) error {
-	if stored, err := a.readRecord(round); err != nil {
+	if stored, err := a.records.readRecord(round); err != nil {
 		return err
 	} else if err := transcript.checkHeader(stored); err != nil {
 		return err
@@ -115,7 +115,7 @@ func (a *Archive) addWholeFiles(round uint64, files []protocol.ManifestEntry) er
 	}
 	for _, entry := range files {
 		var err error
-		if path := a.getFilePath(round, entry.Name); slices.Contains(coordinatorFiles, entry.Name) {
+		if path := a.directory.getFilePath(round, entry.Name); slices.Contains(coordinatorFiles, entry.Name) {
 			err = a.copyFromStorage(round, entry, path)
 		} else {
 			err = os.RemoveAll(path)
@@ -148,16 +148,16 @@ func (t VerifiedTranscript) checkHeader(stored *record) error {
 
 // replaceTranscript makes the record of round list transcript, once prepare has returned nil.
 func (a *Archive) replaceTranscript(round uint64, transcript VerifiedTranscript, prepare func(*record) error) error {
-	return a.updateRecord(round, func(stored *record) error {
+	return a.records.updateRecord(round, func(stored *record) error {
 		if err := transcript.checkHeader(stored); err != nil {
 			return err
 		} else if err := prepare(stored); err != nil {
 			return err
 		}
 		stored.HasUnusedObjects = stored.Bucket != ""
-		if err := a.setTranscript(stored, transcript); err != nil {
+		if err := a.manifests.setTranscript(stored, transcript); err != nil {
 			return err
 		}
-		return a.removeUnlistedFiles(stored)
+		return a.directory.removeUnlistedFiles(stored)
 	})
 }

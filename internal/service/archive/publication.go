@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -15,40 +16,79 @@ const maxConcurrentRecords = 32
 // maxHiddenClockStep is the largest step back of the clock that always leaves publication times in order.
 const maxHiddenClockStep = time.Minute
 
+// publisher runs the jobs that write and publish rounds, one after another.
+type publisher struct {
+	archive *Archive
+
+	mutex       sync.Mutex
+	lastJobDone chan struct{} // Nil before the first job.
+
+	// These fields belong to the running job.
+	prepared        preparedFiles
+	lastPublishedAt time.Time
+	loggedAt        map[string]time.Time // By message of logRetriedFailure.
+}
+
+// startOrdered calls run in the background, after all earlier ordered jobs.
+func (p *publisher) startOrdered(run func()) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	previousDone, done := p.lastJobDone, make(chan struct{})
+	p.lastJobDone = done
+	p.archive.workers.Go(func() {
+		defer close(done)
+		if previousDone != nil {
+			<-previousDone
+		}
+		if p.archive.ctx.Err() == nil {
+			run()
+		}
+	})
+}
+
+// logRetriedFailure is logFailure for an ordered job that is retried several times a second.
+func (p *publisher) logRetriedFailure(message string, round uint64, err error) {
+	const logInterval = 10 * time.Second
+	if err != nil && time.Since(p.loggedAt[message]) >= logInterval {
+		p.loggedAt[message] = time.Now()
+		p.archive.logFailure(message, round, err)
+	}
+}
+
 // publishRounds stores headers and starts to serve them. Only the last round's
 // lists are needed to take part in the next round, so the lists of earlier
 // rounds, and all missing transcripts, are left to the background.
 //
 // A round is served only once its record is synced, so that no crash changes its publication time.
-func (a *Archive) publishRounds(headers []protocol.SignedHeader) error {
+func (p *publisher) publishRounds(headers []protocol.SignedHeader) error {
 	records, last := make([]*record, len(headers)), len(headers)-1
 	for i, header := range headers {
 		var err error
-		if records[i], err = a.readRecord(header.Round); isDamage(err) {
+		if records[i], err = p.archive.records.readRecord(header.Round); isDamage(err) {
 			records[i] = newRecord(header.Header)
 		} else if err != nil {
 			return err
-		} else if records[i].Round.IsKeyLost != header.IsKeyLost && header.Round > a.GetLatestRound() {
+		} else if records[i].Round.IsKeyLost != header.IsKeyLost && header.Round > p.archive.GetLatestRound() {
 			records[i] = newRecord(header.Header) // This operator has staged the other outcome of the same decision.
 		} else if err := checkSameHeader(records[i], header.Header); err != nil {
 			return err
 		}
 	}
-	if err := a.addMissingLists(records[last]); err != nil {
+	if err := p.addMissingLists(records[last]); err != nil {
 		return err
 	}
 	for _, stored := range records {
-		a.setPublicationTime(stored)
+		p.setPublicationTime(stored)
 	}
 	storeRecord := func(i int) error {
-		defer a.lockRecord(headers[i].Round).Unlock()
+		defer p.archive.records.lockRecord(headers[i].Round).Unlock()
 		if i > 0 {
-			a.removeLeftoverFiles(a.getRoundDirectory(headers[i].Round)) // A crash may have interrupted this job.
+			p.archive.removeLeftoverFiles(p.archive.directory.getRoundDirectory(headers[i].Round)) // A crash may have interrupted this job.
 		}
-		if err := a.addHeader(records[i], headers[i]); err != nil {
+		if err := p.archive.addHeader(records[i], headers[i]); err != nil {
 			return err
 		}
-		return a.writeRecord(records[i])
+		return p.archive.records.writeRecord(records[i])
 	}
 	var writers errgroup.Group
 	writers.SetLimit(maxConcurrentRecords)
@@ -59,12 +99,12 @@ func (a *Archive) publishRounds(headers []protocol.SignedHeader) error {
 		return err
 	}
 	for _, stored := range records {
-		a.serveRound(stored)
+		p.serveRound(stored)
 	}
 	return nil
 }
 
-func (a *Archive) addMissingLists(stored *record) error {
+func (p *publisher) addMissingLists(stored *record) error {
 	lists := getLists(stored.Round.Header)
 	entries := make([]protocol.ManifestEntry, len(lists))
 	var downloads errgroup.Group
@@ -72,7 +112,7 @@ func (a *Archive) addMissingLists(stored *record) error {
 		var isListed bool
 		if entries[i], isListed = stored.findFile(list.name); !isListed {
 			downloads.Go(func() (err error) {
-				entries[i], err = a.restoreList(stored.Round.Header, list)
+				entries[i], err = p.archive.restoreList(stored.Round.Header, list)
 				return err
 			})
 		}
@@ -87,67 +127,55 @@ func (a *Archive) addMissingLists(stored *record) error {
 }
 
 // setPublicationTime keeps a time from before a restart unless it is out of round order.
-func (a *Archive) setPublicationTime(stored *record) {
+func (p *publisher) setPublicationTime(stored *record) {
 	publishedAt, now := stored.Round.PublishedAt, time.Now().UTC()
 	if publishedAt.IsZero() {
 		publishedAt = now
 	}
 	// The clock was ahead, or is now behind. In both cases the round is published after its cutoff.
-	if cutoff := a.config.Network.Cutoff(stored.Round.Round); a.lastPublishedAt.Sub(now) > maxHiddenClockStep && a.lastPublishedAt.After(cutoff) {
-		a.lastPublishedAt = cutoff.UTC()
+	if cutoff := p.archive.config.Network.Cutoff(stored.Round.Round); p.lastPublishedAt.Sub(now) > maxHiddenClockStep && p.lastPublishedAt.After(cutoff) {
+		p.lastPublishedAt = cutoff.UTC()
 	}
-	if publishedAt.After(a.lastPublishedAt) {
-		a.lastPublishedAt = publishedAt
+	if publishedAt.After(p.lastPublishedAt) {
+		p.lastPublishedAt = publishedAt
 	}
-	stored.Round.PublishedAt = a.lastPublishedAt
+	stored.Round.PublishedAt = p.lastPublishedAt
 }
 
 // addHeader gives stored its certified header, and completes this operator's own
 // transcript if there is one. It can be repeated after a crash or a failed sync.
 func (a *Archive) addHeader(stored *record, header protocol.SignedHeader) error {
-	if err := durable.MakeDirectory(a.getRoundDirectory(header.Round), directoryMode); err != nil {
+	if err := durable.MakeDirectory(a.directory.getRoundDirectory(header.Round), directoryMode); err != nil {
 		return err
 	}
 	if !stored.isCertified() {
 		stored.Round.SignedHeader = header
 		a.config.DescribeRound(&stored.Round)
 	}
-	if !stored.hasFile(protocol.RecordsFile) || a.findSigner(header.Round) == nil {
+	if !stored.hasFile(protocol.RecordsFile) || a.manifests.findSigner(header.Round) == nil {
 		return nil
 	}
-	return a.addManifest(stored)
+	return a.manifests.addManifest(stored)
 }
 
 // serveRound makes the round of stored the latest one, unless it is served already.
-func (a *Archive) serveRound(stored *record) {
+func (p *publisher) serveRound(stored *record) {
 	round, hasTranscript := stored.Round.Round, stored.hasFile(protocol.ManifestFile)
-	if round <= a.GetLatestRound() {
+	if round <= p.archive.GetLatestRound() {
 		return
 	}
-	a.mutex.Lock()
-	hasSkippedRounds := round > a.latestRound+1
-	if hasSkippedRounds {
-		a.unscannedRound = round - 1
-	}
-	if a.latestRound, a.contents = round, nil; !hasTranscript {
-		setMembership(&a.missingRounds, round, true)
-	}
-	close(a.advanced)
-	a.advanced = make(chan struct{})
-	a.mutex.Unlock()
-
-	if hasSkippedRounds {
-		a.workers.Go(func() { a.scanEarlierRounds(round - 1) })
+	if hasSkippedRounds := p.archive.inventory.setLatestRound(round, hasTranscript); hasSkippedRounds {
+		p.archive.workers.Go(func() { p.archive.scanner.scanEarlierRounds(round - 1) })
 	}
 	if hasTranscript {
-		_, externalBytes, _ := a.listExternalFiles(round, stored.Files) // The scan reports an error.
-		a.recordGrowth(stored, externalBytes)
+		_, externalBytes, _ := p.archive.directory.listExternalFiles(round, stored.Files) // The scan reports an error.
+		p.archive.growth.addRound(stored, externalBytes)
 		if externalBytes > 0 {
-			a.copies.addRound(round)
+			p.archive.copies.addRound(round)
 		}
 	} else {
-		a.repairer.QueueRound(round)
+		p.archive.repairer.QueueRound(round)
 	}
-	a.queueUpload(round - min(round, LocalRoundCount))
-	a.config.ReportRound(&stored.Round)
+	p.archive.uploader.queueUpload(round - min(round, LocalRoundCount))
+	p.archive.config.ReportRound(&stored.Round)
 }

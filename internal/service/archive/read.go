@@ -15,18 +15,18 @@ import (
 
 // GetLatestRound returns the last published round, or 0.
 func (a *Archive) GetLatestRound() uint64 {
-	a.mutex.Lock()
-	defer a.mutex.Unlock()
-	return a.latestRound
+	round, _ := a.inventory.watchLatestRound()
+	return round
 }
+
+// GetContents returns the same pointer for as long as the contents do not change.
+func (a *Archive) GetContents() *Contents { return a.inventory.getContents() }
 
 // WaitForRound returns nil once round is published. It returns ErrUnavailable
 // if the archive is closed first.
 func (a *Archive) WaitForRound(ctx context.Context, round uint64) error {
 	for {
-		a.mutex.Lock()
-		latestRound, advanced := a.latestRound, a.advanced
-		a.mutex.Unlock()
+		latestRound, advanced := a.inventory.watchLatestRound()
 		if latestRound >= round {
 			return nil
 		}
@@ -43,7 +43,7 @@ func (a *Archive) WaitForRound(ctx context.Context, round uint64) error {
 // requestRepair queues round for repair, if it is published, and returns the error for its reader.
 func (a *Archive) requestRepair(round uint64) error {
 	if round <= a.GetLatestRound() {
-		a.setMissing(round, true)
+		a.inventory.setMissing(round, true)
 		a.repairer.QueueRound(round)
 	}
 	return fmt.Errorf("round %d: %w", round, ErrUnavailable)
@@ -66,7 +66,7 @@ func (a *Archive) readPublishedRecord(round uint64) (*record, error) {
 	if round == 0 || round > a.GetLatestRound() {
 		return nil, fmt.Errorf("round %d is not published: %w", round, fs.ErrNotExist)
 	}
-	stored, err := a.readRecord(round)
+	stored, err := a.records.readRecord(round)
 	if err != nil {
 		return nil, a.handleReadError(round, err)
 	} else if !stored.isCertified() {
@@ -114,7 +114,7 @@ func (a *Archive) OpenTranscriptFile(round uint64, name string) (*File, error) {
 
 // ReadStoredHeader returns the certified header of round, which need not be published yet.
 func (a *Archive) ReadStoredHeader(round uint64) (protocol.SignedHeader, error) {
-	stored, err := a.readRecord(round)
+	stored, err := a.records.readRecord(round)
 	if err != nil {
 		return protocol.SignedHeader{}, err
 	} else if !stored.isCertified() {
@@ -125,7 +125,7 @@ func (a *Archive) ReadStoredHeader(round uint64) (protocol.SignedHeader, error) 
 
 // OpenStoredFile opens a file of a round that this operator has written, published or not.
 func (a *Archive) OpenStoredFile(round uint64, name string) (*File, error) {
-	stored, err := a.readRecord(round)
+	stored, err := a.records.readRecord(round)
 	if err != nil {
 		return nil, err
 	} else if !stored.hasFile(name) {

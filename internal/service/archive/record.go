@@ -150,22 +150,31 @@ func readEnvelope(path string, target any) error {
 	return json.Unmarshal(stored.Content, target)
 }
 
-func (a *Archive) readRecord(round uint64) (*record, error) {
-	path := a.getFilePath(round, recordName)
+// recordStore reads and replaces the records of rounds. It is safe for concurrent use.
+type recordStore struct {
+	directory dataDirectory
+	networkID protocol.Hash
+	mutexes   [2 * maxConcurrentRecords]sync.Mutex
+	// readErrorTimes maps each round whose record has read errors to the time.Time of the first.
+	readErrorTimes sync.Map
+}
+
+func (s *recordStore) readRecord(round uint64) (*record, error) {
+	path := s.directory.getFilePath(round, recordName)
 	var stored record
 	err := readEnvelope(path, &stored)
 	if !isReadError(err) {
-		a.readErrorTimes.Delete(round)
-	} else if since, _ := a.readErrorTimes.LoadOrStore(round, time.Now()); time.Since(since.(time.Time)) < readErrorTimeout {
+		s.readErrorTimes.Delete(round)
+	} else if since, _ := s.readErrorTimes.LoadOrStore(round, time.Now()); time.Since(since.(time.Time)) < readErrorTimeout {
 		return nil, fmt.Errorf("%w: %w", errUnusable, err)
 	}
 	networkID := stored.Round.NetworkID
 	if err != nil {
-		networkID = readHeaderNetworkID(a.getRoundDirectory(round))
+		networkID = readHeaderNetworkID(s.directory.getRoundDirectory(round))
 	}
 	switch {
-	case !networkID.IsZero() && networkID != a.config.Network.ID:
-		return nil, fmt.Errorf("%w: %s belongs to network %s", errUnusable, a.getRoundDirectory(round), networkID)
+	case !networkID.IsZero() && networkID != s.networkID:
+		return nil, fmt.Errorf("%w: %s belongs to network %s", errUnusable, s.directory.getRoundDirectory(round), networkID)
 	case errors.Is(err, protocol.ErrUnsupportedVersion):
 		return nil, fmt.Errorf("%w: %w", errUnusable, err)
 	case err != nil:
@@ -177,33 +186,33 @@ func (a *Archive) readRecord(round uint64) (*record, error) {
 }
 
 // lockRecord serializes the changes to the record of a certified round. The caller unlocks the result.
-func (a *Archive) lockRecord(round uint64) *sync.Mutex {
-	mutex := &a.recordMutexes[round%uint64(len(a.recordMutexes))]
+func (s *recordStore) lockRecord(round uint64) *sync.Mutex {
+	mutex := &s.mutexes[round%uint64(len(s.mutexes))]
 	mutex.Lock()
 	return mutex
 }
 
 // writeRecord syncs the files that were added to stored, and then replaces the record.
 // The caller holds the lock of lockRecord.
-func (a *Archive) writeRecord(stored *record) error {
+func (s *recordStore) writeRecord(stored *record) error {
 	round := stored.Round.Round
 	if len(stored.unsyncedPaths) > 0 {
-		if err := durable.SyncPaths(append(stored.unsyncedPaths, a.getRoundDirectory(round))...); err != nil {
+		if err := durable.SyncPaths(append(stored.unsyncedPaths, s.directory.getRoundDirectory(round))...); err != nil {
 			return err
 		}
 	}
-	return writeEnvelope(a.getFilePath(round, recordName), stored, durable.WriteFile)
+	return writeEnvelope(s.directory.getFilePath(round, recordName), stored, durable.WriteFile)
 }
 
 // updateRecord applies change to the record of round and stores the result.
-func (a *Archive) updateRecord(round uint64, change func(*record) error) error {
-	defer a.lockRecord(round).Unlock()
-	stored, err := a.readRecord(round)
+func (s *recordStore) updateRecord(round uint64, change func(*record) error) error {
+	defer s.lockRecord(round).Unlock()
+	stored, err := s.readRecord(round)
 	if err != nil {
 		return err
 	}
 	if err := change(stored); err != nil {
 		return err
 	}
-	return a.writeRecord(stored)
+	return s.writeRecord(stored)
 }

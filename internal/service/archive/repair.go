@@ -54,7 +54,7 @@ func (a *Archive) isIntact(stored *record, name string) (bool, error) {
 		return err == nil, err
 	}
 	a.logFailure("an archived file is damaged", stored.Round.Round, err)
-	a.setMissing(stored.Round.Round, true)
+	a.inventory.setMissing(stored.Round.Round, true)
 	if errors.Is(err, ErrLost) {
 		// A lost worker had a part of every round, and this disk may be unable to take them all.
 		return false, a.repairer.CheckFreeSpace(protocol.Manifest{Files: stored.Files}.SumFileSizes())
@@ -66,7 +66,7 @@ func (a *Archive) isIntact(stored *record, name string) (bool, error) {
 // transcript if that has expired, and otherwise reports that it is retained. With isTranscriptNext, a retained
 // round without any file is left to get its lists as part of its transcript.
 func (a *Archive) RepairLists(round uint64, isTranscriptNext bool) (isRetained bool, err error) {
-	stored, err := a.readRecord(round)
+	stored, err := a.records.readRecord(round)
 	if isDamage(err) || err == nil && !stored.isCertified() {
 		if !errors.Is(err, fs.ErrNotExist) { // A new disk lacks the record of every round that it has skipped.
 			a.logFailure("an archived record is damaged", round, err)
@@ -79,7 +79,7 @@ func (a *Archive) RepairLists(round uint64, isTranscriptNext bool) (isRetained b
 	if a.adoptFromBucket(stored) {
 		return false, nil
 	} else if isTranscriptNext && len(stored.Files) == 0 && !a.isExpired(round) {
-		a.setMissing(round, true)
+		a.inventory.setMissing(round, true)
 		return true, nil
 	}
 	for _, list := range getLists(stored.Round.Header) {
@@ -92,21 +92,21 @@ func (a *Archive) RepairLists(round uint64, isTranscriptNext bool) (isRetained b
 		if err != nil {
 			return false, err
 		}
-		if err := a.updateRecord(round, func(r *record) error { r.setFile(entry); return nil }); err != nil {
+		if err := a.records.updateRecord(round, func(r *record) error { r.setFile(entry); return nil }); err != nil {
 			return false, err
 		}
 		a.moveToStorage(round, entry)
 	}
 	if a.isExpired(round) {
-		a.setMissing(round, false)
-		return false, a.pruneTranscript(round)
+		a.inventory.setMissing(round, false)
+		return false, a.pruner.pruneTranscript(round)
 	}
 	return true, nil
 }
 
 // HasLists reports whether the record of round names its input IDs and outputs.
 func (a *Archive) HasLists(round uint64) bool {
-	stored, err := a.readRecord(round)
+	stored, err := a.records.readRecord(round)
 	return err == nil && stored.hasLists()
 }
 
@@ -120,9 +120,9 @@ func (a *Archive) adoptFromBucket(stored *record) (isComplete bool) {
 	} else if a.adoptUploadedRound(bucket, stored.Round.SignedHeader) != nil {
 		return false
 	}
-	adopted, err := a.readRecord(round)
+	adopted, err := a.records.readRecord(round)
 	if isComplete = err == nil && a.isComplete(adopted); isComplete {
-		a.setMissing(round, false)
+		a.inventory.setMissing(round, false)
 	}
 	return isComplete
 }
@@ -135,11 +135,11 @@ func (a *Archive) restoreRecord(round uint64) (*record, error) {
 	}
 	stored := newRecord(header.Header)
 	stored.Round.PublishedAt = time.Now().UTC()
-	defer a.lockRecord(round).Unlock()
+	defer a.records.lockRecord(round).Unlock()
 	if err := a.addHeader(stored, header); err != nil {
 		return nil, err
 	}
-	return stored, a.writeRecord(stored)
+	return stored, a.records.writeRecord(stored)
 }
 
 // openRemains is openStoredFile, also for a file of which the Storage has lost some bytes.
@@ -164,13 +164,13 @@ func (a *Archive) restoreFile(round uint64, entry protocol.ManifestEntry, check 
 		if err := check(path); err != nil {
 			return err
 		}
-		if err := durable.MakeDirectory(a.getRoundDirectory(round), directoryMode); err != nil {
+		if err := durable.MakeDirectory(a.directory.getRoundDirectory(round), directoryMode); err != nil {
 			return err
 		}
-		if err := os.Rename(path, a.getFilePath(round, entry.Name)); err != nil {
+		if err := os.Rename(path, a.directory.getFilePath(round, entry.Name)); err != nil {
 			return err
 		}
-		return durable.SyncDirectory(a.getRoundDirectory(round))
+		return durable.SyncDirectory(a.directory.getRoundDirectory(round))
 	})
 }
 
@@ -206,8 +206,8 @@ func (a *Archive) restoreList(header protocol.Header, list list) (protocol.Manif
 		}
 		return err
 	}
-	if path := a.getFilePath(header.Round, list.name); check(openLocalFile(path)) == nil {
-		return entry, durable.SyncPaths(path, a.getRoundDirectory(header.Round))
+	if path := a.directory.getFilePath(header.Round, list.name); check(openLocalFile(path)) == nil {
+		return entry, durable.SyncPaths(path, a.directory.getRoundDirectory(header.Round))
 	} else if a.readBucket(header.Round) == nil && check(a.config.Storage.Open(header.Round, list.name)) == nil {
 		return entry, os.RemoveAll(path)
 	}
@@ -225,7 +225,7 @@ func (a *Archive) RepairTranscript(ctx context.Context, round uint64, adopt func
 		return err
 	}
 	if err = a.restoreFiles(ctx, stored); isDamage(err) {
-		if a.isLeftToPruning(round) {
+		if a.pruner.isLeftToPruning(round) {
 			return errPastRetention
 		}
 		err = adopt(stored.Round.Header)
@@ -233,8 +233,8 @@ func (a *Archive) RepairTranscript(ctx context.Context, round uint64, adopt func
 	if err != nil {
 		return err
 	}
-	a.setMissing(round, false)
-	a.queueUpload(round)
+	a.inventory.setMissing(round, false)
+	a.uploader.queueUpload(round)
 	if a.isExpired(round) {
 		a.repairer.QueueRound(round) // The round expired during the download.
 	}
@@ -257,7 +257,7 @@ func (a *Archive) restoreFiles(ctx context.Context, stored *record) error {
 		switch {
 		case isIntact || err != nil:
 		case entry.Name == protocol.HeaderFile || entry.Name == protocol.ManifestFile:
-			err = a.updateRecord(stored.Round.Round, a.addManifest)
+			err = a.records.updateRecord(stored.Round.Round, a.manifests.addManifest)
 		default:
 			err = a.restoreFile(stored.Round.Round, entry, func(path string) error { return CheckFile(path, entry) })
 			if err == nil {
@@ -273,7 +273,7 @@ func (a *Archive) restoreFiles(ctx context.Context, stored *record) error {
 
 // relistTranscript adds to the record of round the files that its stored manifest names, if all are intact.
 func (a *Archive) relistTranscript(round uint64) error {
-	text, err := os.ReadFile(a.getFilePath(round, protocol.ManifestFile))
+	text, err := os.ReadFile(a.directory.getFilePath(round, protocol.ManifestFile))
 	if err != nil {
 		return err
 	}
@@ -288,7 +288,7 @@ func (a *Archive) relistTranscript(round uint64) error {
 			return err // addManifest writes the header again.
 		}
 	}
-	if text, err = os.ReadFile(a.getFilePath(round, protocol.RecordsFile)); err != nil {
+	if text, err = os.ReadFile(a.directory.getFilePath(round, protocol.RecordsFile)); err != nil {
 		return err
 	}
 	records, err := roundrecord.ParseTranscriptRecords(text)
@@ -297,12 +297,12 @@ func (a *Archive) relistTranscript(round uint64) error {
 	}
 	// Only this operator's own signature shows that it has checked the proofs.
 	transcript := VerifiedTranscript{Version: manifest.Version, Files: manifest.Files, Shufflers: records.ListShufflers()}
-	if !a.isOwnManifest(manifest) {
-		report, err := verify.Transcript(a.ctx, a.config.Network, os.DirFS(a.getRoundDirectory(round)))
+	if !a.manifests.isOwnManifest(manifest) {
+		report, err := verify.Transcript(a.ctx, a.config.Network, os.DirFS(a.directory.getRoundDirectory(round)))
 		if err != nil {
 			return err
 		}
 		transcript = NewVerifiedTranscript(report)
 	}
-	return a.updateRecord(round, func(stored *record) error { return a.setTranscript(stored, transcript) })
+	return a.records.updateRecord(round, func(stored *record) error { return a.manifests.setTranscript(stored, transcript) })
 }

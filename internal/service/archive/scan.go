@@ -23,28 +23,31 @@ const (
 	objectScrubPeriod = 60
 )
 
+// scanner looks for missing and damaged files, and keeps the summary that shortens the next start.
+type scanner struct{ archive *Archive }
+
 // scanRounds queues the work that earlier processes left unfinished, and then goes
 // on looking for deleted files, so that they do not count as copies.
-func (a *Archive) scanRounds() {
-	a.scanEarlierRounds(a.config.PublishedRound)
-	defer a.storeSummary()
-	if a.config.Retention > 0 {
-		a.workers.Go(a.runPruning)
+func (s *scanner) scanRounds() {
+	s.scanEarlierRounds(s.archive.config.PublishedRound)
+	defer s.storeSummary()
+	if s.archive.config.Retention > 0 {
+		s.archive.workers.Go(s.archive.pruner.runPruning)
 	}
 	summaries := rate.Sometimes{Interval: summaryInterval}
 	// The random start lets frequent restarts cover all rounds.
-	for round := rand.Uint64N(a.config.PublishedRound + 1); a.sleep(scanInterval); {
-		a.updateOfflineRounds()
-		summaries.Do(a.storeSummary)
-		a.rescanUnreachableRounds()
-		latestRound := a.GetLatestRound()
+	for round := rand.Uint64N(s.archive.config.PublishedRound + 1); s.archive.sleep(scanInterval); {
+		s.archive.uploader.updateOfflineRounds()
+		summaries.Do(s.storeSummary)
+		s.rescanUnreachableRounds()
+		latestRound := s.archive.GetLatestRound()
 		// A change does not count against scanRoundCount, so a wiped disk or a returned worker is found in one pass.
-		for budget, remaining := scanRoundCount, latestRound; budget > 0 && remaining > 0 && a.ctx.Err() == nil; remaining-- {
+		for budget, remaining := scanRoundCount, latestRound; budget > 0 && remaining > 0 && s.archive.ctx.Err() == nil; remaining-- {
 			round = round%latestRound + 1
-			wasUnreachable, wasCopied := a.isUnreachable(round), !a.copies.hasRound(round)
-			isNewLoss := !a.repairer.IsQueued(round) && isDamage(a.inspectRound(round))
-			isNewLoss = isNewLoss || wasCopied && a.copies.hasRound(round)
-			if !isNewLoss && a.isUnreachable(round) == wasUnreachable {
+			wasUnreachable, wasCopied := s.archive.inventory.isUnreachable(round), !s.archive.copies.hasRound(round)
+			isNewLoss := !s.archive.repairer.IsQueued(round) && isDamage(s.inspectRound(round))
+			isNewLoss = isNewLoss || wasCopied && s.archive.copies.hasRound(round)
+			if !isNewLoss && s.archive.inventory.isUnreachable(round) == wasUnreachable {
 				budget--
 			}
 		}
@@ -52,99 +55,95 @@ func (a *Archive) scanRounds() {
 }
 
 // scanEarlierRounds inspects the rounds up to lastRound, newest first, except for those that the summary vouches for.
-func (a *Archive) scanEarlierRounds(lastRound uint64) {
-	completeRounds := a.loadCompleteRounds(lastRound)
-	for round := lastRound; round > 0 && a.ctx.Err() == nil; round-- {
+func (s *scanner) scanEarlierRounds(lastRound uint64) {
+	completeRounds := s.loadCompleteRounds(lastRound)
+	for round := lastRound; round > 0 && s.archive.ctx.Err() == nil; round-- {
 		if HasRound(completeRounds, round) {
 			round = uint64(completeRounds[completeRounds.Find(int64(round))].Start)
 		} else {
-			if durable.IsLocalFailure(a.inspectRound(round)) {
-				a.repairer.QueueRound(round) // The repair logs the cause, and is repeated until the round can be read.
+			if durable.IsLocalFailure(s.inspectRound(round)) {
+				s.archive.repairer.QueueRound(round) // The repair logs the cause, and is repeated until the round can be read.
 			}
-			a.removeLeftoverFiles(a.getRoundDirectory(round))
+			s.archive.removeLeftoverFiles(s.archive.directory.getRoundDirectory(round))
 		}
-		a.mutex.Lock()
-		a.unscannedRound, a.contents = round-1, nil
-		a.mutex.Unlock()
+		s.archive.inventory.setUnscannedRound(round - 1)
 	}
 }
 
 // rescanUnreachableRounds inspects the unreachable rounds from the newest on, until one still is. The
 // periodic scan alone would leave those that a start has met before its workers connected for hours.
-func (a *Archive) rescanUnreachableRounds() {
-	for a.ctx.Err() == nil {
-		a.mutex.Lock()
-		round := getLastRound(a.unreachableRounds)
-		a.mutex.Unlock()
+func (s *scanner) rescanUnreachableRounds() {
+	for s.archive.ctx.Err() == nil {
+		round := s.archive.inventory.getLastUnreachableRound()
 		if round == 0 {
 			return
 		}
-		a.inspectRound(round)
-		if a.isUnreachable(round) {
+		s.inspectRound(round)
+		if s.archive.inventory.isUnreachable(round) {
 			return
 		}
 	}
 }
 
 // scrubRounds has one round after another hashed, until the archive is closed.
-func (a *Archive) scrubRounds() {
+func (s *scanner) scrubRounds() {
 	// The random start lets frequent restarts cover all rounds.
-	round := rand.Uint64N(a.config.PublishedRound + 1)
-	for a.sleep(scrubInterval) {
+	round := rand.Uint64N(s.archive.config.PublishedRound + 1)
+	for s.archive.sleep(scrubInterval) {
 		// A loss takes no turn, so an emptied bucket is found in one pass.
-		for latestRound, count := a.GetLatestRound(), uint64(0); count < latestRound; count++ {
+		for latestRound, count := s.archive.GetLatestRound(), uint64(0); count < latestRound; count++ {
 			round = round%latestRound + 1
-			if isLost := a.scrubRound(round, rand.N(objectScrubPeriod) == 0); !isLost {
+			if isLost := s.scrubRound(round, rand.N(objectScrubPeriod) == 0); !isLost {
 				break
 			}
 		}
 	}
 }
 
-func (a *Archive) scrubRound(round uint64, mayReadObjects bool) (isLost bool) {
-	stored, err := a.readRecord(round)
-	if err != nil || a.findBucket(stored) == nil || mayReadObjects {
-		a.repairer.QueueRound(round)
+func (s *scanner) scrubRound(round uint64, mayReadObjects bool) (isLost bool) {
+	stored, err := s.archive.records.readRecord(round)
+	if err != nil || s.archive.findBucket(stored) == nil || mayReadObjects {
+		s.archive.repairer.QueueRound(round)
 		return false
 	}
-	err = a.checkUploadedRound(a.findBucket(stored), stored)
-	a.logFailure("cannot find a round in the bucket", round, err)
-	return errors.Is(a.handleReadError(round, err), ErrUnavailable)
+	err = s.archive.checkUploadedRound(s.archive.findBucket(stored), stored)
+	s.archive.logFailure("cannot find a round in the bucket", round, err)
+	return errors.Is(s.archive.handleReadError(round, err), ErrUnavailable)
 }
 
 // inspectRound returns nil if a published round has the files that its age calls for,
 // and requests a repair if it does not. It reads no transcript file.
-func (a *Archive) inspectRound(round uint64) error {
-	stored, err := a.readPublishedRecord(round)
+func (s *scanner) inspectRound(round uint64) error {
+	stored, err := s.archive.readPublishedRecord(round)
 	if err != nil {
 		return err
 	}
-	externalNames, externalBytes, err := a.listExternalFiles(round, stored.Files)
+	externalNames, externalBytes, err := s.archive.directory.listExternalFiles(round, stored.Files)
 	needsUpload := true
-	if a.findBucket(stored) != nil {
+	if s.archive.findBucket(stored) != nil {
 		needsUpload = len(externalNames) < len(stored.Files) || stored.HasUnusedObjects
 		externalNames, externalBytes = nil, 0
 	}
 	if stored.hasFile(protocol.ManifestFile) {
-		a.recordGrowth(stored, externalBytes)
+		s.archive.growth.addRound(stored, externalBytes)
 	}
-	if !a.isComplete(stored) {
-		return a.requestRepair(round)
+	if !s.archive.isComplete(stored) {
+		return s.archive.requestRepair(round)
 	} else if err != nil {
-		return a.handleReadError(round, err)
+		return s.archive.handleReadError(round, err)
 	}
-	presence, err := a.config.Storage.CheckPresence(round, externalNames)
+	presence, err := s.archive.config.Storage.CheckPresence(round, externalNames)
 	if presence.HasOthers {
-		a.removeUnusedStorage(round)
+		s.archive.removeUnusedStorage(round)
 	}
 	if presence.NeedsCopies {
-		a.copies.addRound(round)
+		s.archive.copies.addRound(round)
 	}
 	if needsUpload && err == nil {
-		a.queueUpload(round)
+		s.archive.uploader.queueUpload(round)
 	}
-	a.setFlag(&a.unreachableRounds, round, errors.Is(err, ErrUnreachable))
-	return a.handleReadError(round, err)
+	s.archive.inventory.setUnreachable(round, errors.Is(err, ErrUnreachable))
+	return s.archive.handleReadError(round, err)
 }
 
 // isComplete reports whether stored lists the files that its age calls for.

@@ -79,7 +79,7 @@ type StoredFile interface {
 
 // openStoredFile opens a file of round wherever it is.
 func (a *Archive) openStoredFile(round uint64, name string) (StoredFile, error) {
-	file, err := openLocalFile(a.getFilePath(round, name))
+	file, err := openLocalFile(a.directory.getFilePath(round, name))
 	if !errors.Is(err, fs.ErrNotExist) {
 		return file, err
 	}
@@ -102,7 +102,7 @@ func (a *Archive) readBucket(round uint64) *Bucket {
 	if a.bucket.Load() == nil {
 		return nil
 	}
-	stored, err := a.readRecord(round)
+	stored, err := a.records.readRecord(round)
 	if err != nil {
 		return nil
 	}
@@ -125,22 +125,9 @@ func (a *Archive) checkStoredFile(round uint64, entry protocol.ManifestEntry) er
 	return a.config.Storage.CheckCopies(round, entry)
 }
 
-// listExternalFiles returns those of files that the directory of round lacks.
-func (a *Archive) listExternalFiles(
-	round uint64, files []protocol.ManifestEntry,
-) (names []string, size int64, err error) {
-	entries, err := os.ReadDir(a.getRoundDirectory(round))
-	for _, file := range files {
-		if !slices.ContainsFunc(entries, func(entry fs.DirEntry) bool { return entry.Name() == file.Name }) {
-			names, size = append(names, file.Name), size+file.Size
-		}
-	}
-	return names, size, err
-}
-
 // listStorageFiles returns the files of stored that the Storage should have.
 func (a *Archive) listStorageFiles(stored *record) (names []string, size int64, err error) {
-	names, size, err = a.listExternalFiles(stored.Round.Round, stored.Files)
+	names, size, err = a.directory.listExternalFiles(stored.Round.Round, stored.Files)
 	if a.findBucket(stored) != nil {
 		return nil, 0, err
 	}
@@ -149,7 +136,7 @@ func (a *Archive) listStorageFiles(stored *record) (names []string, size int64, 
 
 // checkPresence returns nil if the directory of round or the Storage has each of files.
 func (a *Archive) checkPresence(round uint64, files []protocol.ManifestEntry) error {
-	names, _, err := a.listExternalFiles(round, files)
+	names, _, err := a.directory.listExternalFiles(round, files)
 	if err == nil {
 		_, err = a.config.Storage.CheckPresence(round, names)
 	}
@@ -215,7 +202,7 @@ var coordinatorFiles = []string{
 }
 
 func (a *Archive) moveFile(round uint64, entry protocol.ManifestEntry) error {
-	file, err := os.Open(a.getFilePath(round, entry.Name))
+	file, err := os.Open(a.directory.getFilePath(round, entry.Name))
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil // It is in the Storage already, or has been pruned.
 	} else if err != nil {
@@ -237,7 +224,7 @@ func (a *Archive) removeUnusedStorage(round uint64) {
 		return
 	}
 	defer mutex.Unlock()
-	stored, err := a.readRecord(round)
+	stored, err := a.records.readRecord(round)
 	if err != nil || !a.isComplete(stored) {
 		return
 	}

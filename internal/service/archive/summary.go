@@ -1,10 +1,7 @@
 package archive
 
 import (
-	"os"
 	"reflect"
-	"slices"
-	"strconv"
 	"time"
 
 	"petrel.example/petrel/internal/platform/durable"
@@ -26,58 +23,41 @@ type summary struct {
 	CompleteRounds RoundSet      `json:"complete_rounds"`
 }
 
-func (a *Archive) newSummary() summary {
-	current := summary{Retention: a.config.Retention}
-	if bucket := a.bucket.Load(); bucket != nil {
+func (s *scanner) newSummary() summary {
+	current := summary{Retention: s.archive.config.Retention}
+	if bucket := s.archive.bucket.Load(); bucket != nil {
 		current.Bucket = bucket.String()
 	}
 	return current
 }
 
 // storeSummary replaces the entry, unless it is current. A failure only makes the next start inspect more rounds.
-func (a *Archive) storeSummary() {
-	current, contents := a.newSummary(), a.GetContents()
+func (s *scanner) storeSummary() {
+	current, contents := s.newSummary(), s.archive.GetContents()
 	if contents.UnscannedRound > 0 || contents.LatestRound <= startScanRoundCount {
 		return
 	}
 	current.CompleteRounds = extent.NewSet(1, int64(contents.LatestRound)+1).
-		Subtract(contents.MissingRounds).Subtract(a.uploads.listRounds()).Subtract(a.copies.listRounds())
+		Subtract(contents.MissingRounds).Subtract(s.archive.uploader.uploads.listRounds()).Subtract(s.archive.copies.listRounds())
 	var stored summary
-	isCurrent := readEnvelope(a.getPath(summaryName), &stored) == nil && reflect.DeepEqual(stored, current)
-	if !isCurrent && CheckNetwork(a.config.Directory, a.config.Network.ID) == nil {
-		_ = writeEnvelope(a.getPath(summaryName), current, durable.WriteUnsynced)
+	isCurrent := readEnvelope(s.archive.directory.getPath(summaryName), &stored) == nil && reflect.DeepEqual(stored, current)
+	if !isCurrent && CheckNetwork(s.archive.config.Directory, s.archive.config.Network.ID) == nil {
+		_ = writeEnvelope(s.archive.directory.getPath(summaryName), current, durable.WriteUnsynced)
 	}
 }
 
 // loadCompleteRounds returns the rounds up to lastRound that a start need not inspect. It reads only the names in
 // the directory of rounds, which expose a partial copy. The periodic scan finds any other loss.
-func (a *Archive) loadCompleteRounds(lastRound uint64) RoundSet {
+func (s *scanner) loadCompleteRounds(lastRound uint64) RoundSet {
 	var stored summary
-	current := a.newSummary()
-	if readEnvelope(a.getPath(summaryName), &stored) != nil ||
+	current := s.newSummary()
+	if readEnvelope(s.archive.directory.getPath(summaryName), &stored) != nil ||
 		stored.Bucket != current.Bucket || stored.Retention != current.Retention {
 		return nil
 	}
 	end := lastRound + 1 - min(lastRound, startScanRoundCount)
-	if a.config.Retention > 0 {
-		end = min(end, a.getFirstRetainedRound()) // The estimate of the days left needs the size of each retained round.
+	if s.archive.config.Retention > 0 {
+		end = min(end, s.archive.inventory.getFirstRetainedRound()) // The estimate of the days left needs the size of each retained round.
 	}
-	return stored.CompleteRounds.Intersect(extent.NewSet(0, int64(end))).Intersect(a.listRoundDirectories())
-}
-
-func (a *Archive) listRoundDirectories() RoundSet {
-	directory, err := os.Open(a.getPath(RoundsName))
-	if err != nil {
-		return nil
-	}
-	defer directory.Close()
-	names, _ := directory.Readdirnames(0) // A round that an error hides is inspected.
-	var rounds []uint64
-	for _, name := range names {
-		if round, err := strconv.ParseUint(name, 10, 62); err == nil {
-			rounds = append(rounds, round)
-		}
-	}
-	slices.Sort(rounds)
-	return NewRoundSet(rounds...)
+	return stored.CompleteRounds.Intersect(extent.NewSet(0, int64(end))).Intersect(s.archive.directory.listRoundDirectories())
 }

@@ -29,35 +29,37 @@ const (
 
 var errRecordChanged = errors.New("the round was repaired or pruned during its upload")
 
+// uploader moves old rounds to the bucket.
+type uploader struct {
+	archive *Archive
+	uploads *backlog
+}
+
 // SetBucket makes the archive move all but its latest rounds to bucket, in the background.
 func (a *Archive) SetBucket(bucket *Bucket) {
 	if previous := a.bucket.Swap(bucket); previous == nil {
-		a.uploads.addRounds(a.listOldRounds())
+		a.uploader.uploads.addRounds(a.uploader.listOldRounds())
 	}
 }
 
 // GetUploadStatus returns the rounds that should be in the bucket and are not. The bucket is nil if there is none.
 func (a *Archive) GetUploadStatus() (*Bucket, BacklogStatus) {
-	return a.bucket.Load(), a.uploads.getStatus()
+	return a.bucket.Load(), a.uploader.uploads.getStatus()
 }
 
 // updateOfflineRounds marks the uploaded rounds while the bucket fails. Its credentials may have been revoked,
 // or the bucket deleted, and peers prune their own copies on the strength of this one.
-func (a *Archive) updateOfflineRounds() {
+func (u *uploader) updateOfflineRounds() {
 	var offlineRounds RoundSet
-	if a.uploads.hasFailedFor(bucketTimeout) {
-		offlineRounds = a.listOldRounds().Subtract(a.uploads.listRounds())
+	if u.uploads.hasFailedFor(bucketTimeout) {
+		offlineRounds = u.listOldRounds().Subtract(u.uploads.listRounds())
 	}
-	a.mutex.Lock()
-	defer a.mutex.Unlock()
-	if !slices.Equal(offlineRounds, a.offlineRounds) {
-		a.offlineRounds, a.contents = offlineRounds, nil
-	}
+	u.archive.inventory.setOfflineRounds(offlineRounds)
 }
 
 // listOldRounds returns the rounds that belong in the bucket.
-func (a *Archive) listOldRounds() RoundSet {
-	return extent.NewSet(1, max(1, int64(a.GetLatestRound())+1-LocalRoundCount))
+func (u *uploader) listOldRounds() RoundSet {
+	return extent.NewSet(1, max(1, int64(u.archive.GetLatestRound())+1-LocalRoundCount))
 }
 
 // findBucket returns the bucket that has those files of stored that the round's directory lacks, or nil.
@@ -70,25 +72,25 @@ func (a *Archive) findBucket(stored *record) *Bucket {
 }
 
 // queueUpload does nothing without a bucket, or for one of the latest rounds.
-func (a *Archive) queueUpload(round uint64) {
-	if a.bucket.Load() != nil && round > 0 && round+LocalRoundCount <= a.GetLatestRound() {
-		a.uploads.addRound(round)
+func (u *uploader) queueUpload(round uint64) {
+	if u.archive.bucket.Load() != nil && round > 0 && round+LocalRoundCount <= u.archive.GetLatestRound() {
+		u.uploads.addRound(round)
 	}
 }
 
 // uploadRound moves the local files of round to the bucket, and deletes the objects that it no longer
 // lists. It skips a round that is incomplete, which its repair or the scan queues again.
-func (a *Archive) uploadRound(round uint64) error {
-	a.repairer.WaitUntilIdle()
-	stored, err := a.readPublishedRecord(round)
-	if err != nil || !a.isComplete(stored) {
+func (u *uploader) uploadRound(round uint64) error {
+	u.archive.repairer.WaitUntilIdle()
+	stored, err := u.archive.readPublishedRecord(round)
+	if err != nil || !u.archive.isComplete(stored) {
 		return ignoreMissingData(err)
 	}
-	files, err := a.listLocalFiles(stored)
+	files, err := u.listLocalFiles(stored)
 	if err != nil || len(files) == 0 && !stored.HasUnusedObjects {
 		return err
 	}
-	bucket, ctx := a.bucket.Load(), objectstore.WithPacer(a.ctx, a.config.PaceUpload)
+	bucket, ctx := u.archive.bucket.Load(), objectstore.WithPacer(u.archive.ctx, u.archive.config.PaceUpload)
 	sizes, err := bucket.listObjects(ctx, round)
 	if err != nil {
 		return err
@@ -96,9 +98,9 @@ func (a *Archive) uploadRound(round uint64) error {
 	var uploads errgroup.Group
 	uploads.SetLimit(maxConcurrentUploads)
 	for _, entry := range files {
-		a.repairer.WaitUntilIdle()
+		u.archive.repairer.WaitUntilIdle()
 		mayExist := checkSizes(sizes, []protocol.ManifestEntry{entry}) == nil
-		uploads.Go(func() error { return a.uploadFile(ctx, bucket, round, entry, mayExist) })
+		uploads.Go(func() error { return u.uploadFile(ctx, bucket, round, entry, mayExist) })
 	}
 	if err := uploads.Wait(); err != nil {
 		return ignoreMissingData(err)
@@ -108,10 +110,10 @@ func (a *Archive) uploadRound(round uint64) error {
 			return err
 		}
 	}
-	if err := a.commitUpload(bucket, stored, files); err != nil {
+	if err := u.commitUpload(bucket, stored, files); err != nil {
 		return err
 	}
-	a.removeUnusedStorage(round)
+	u.archive.removeUnusedStorage(round)
 	return nil
 }
 
@@ -123,33 +125,33 @@ func ignoreMissingData(err error) error {
 }
 
 // listLocalFiles returns the files of stored that are on this operator's machines, and its input index.
-func (a *Archive) listLocalFiles(stored *record) ([]protocol.ManifestEntry, error) {
+func (u *uploader) listLocalFiles(stored *record) ([]protocol.ManifestEntry, error) {
 	round, files := stored.Round.Round, slices.Clone(stored.Files)
-	if a.findBucket(stored) != nil {
-		names, _, err := a.listExternalFiles(round, files)
+	if u.archive.findBucket(stored) != nil {
+		names, _, err := u.archive.directory.listExternalFiles(round, files)
 		if err != nil {
 			return nil, err
 		}
 		files = slices.DeleteFunc(files, func(e protocol.ManifestEntry) bool { return slices.Contains(names, e.Name) })
 	}
-	if nodes, err := os.ReadFile(a.getFilePath(round, InputIndexName)); err == nil {
+	if nodes, err := os.ReadFile(u.archive.directory.getFilePath(round, InputIndexName)); err == nil {
 		files = append(files, roundrecord.NewManifestEntry(InputIndexName, nodes))
 	}
 	return files, nil
 }
 
 // uploadFile has a worker upload a file that is in the Storage, which spares the coordinator's link.
-func (a *Archive) uploadFile(
+func (u *uploader) uploadFile(
 	ctx context.Context, bucket *Bucket, round uint64, entry protocol.ManifestEntry, mayExist bool,
 ) error {
-	file, err := a.openCheckedFile(round, entry)
+	file, err := u.archive.openCheckedFile(round, entry)
 	if err != nil {
 		return err
 	}
 	defer file.Close()
 	// A directory may be mounted on the coordinator alone.
 	if _, isLocal := file.Source.Stored.(localFile); !isLocal && objectstore.IsBucket(bucket.settings.Location) {
-		if a.config.Storage.Upload(ctx, UploadRequest{bucket.settings, round, entry.Name, mayExist}) == nil {
+		if u.archive.config.Storage.Upload(ctx, UploadRequest{bucket.settings, round, entry.Name, mayExist}) == nil {
 			return nil
 		}
 	}
@@ -172,21 +174,21 @@ func (b *Bucket) removeUnlistedObjects(ctx context.Context, stored *record, size
 }
 
 // commitUpload records that bucket has the files of uploaded, and only then deletes the local ones of files.
-func (a *Archive) commitUpload(bucket *Bucket, uploaded *record, files []protocol.ManifestEntry) error {
+func (u *uploader) commitUpload(bucket *Bucket, uploaded *record, files []protocol.ManifestEntry) error {
 	round := uploaded.Round.Round
-	defer a.lockRecord(round).Unlock()
-	stored, err := a.readRecord(round)
+	defer u.archive.records.lockRecord(round).Unlock()
+	stored, err := u.archive.records.readRecord(round)
 	if err != nil {
 		return err
 	} else if !slices.Equal(stored.Files, uploaded.Files) {
 		return errRecordChanged
 	}
 	stored.Bucket, stored.HasUnusedObjects = bucket.String(), false
-	if err := a.writeRecord(stored); err != nil {
+	if err := u.archive.records.writeRecord(stored); err != nil {
 		return err
 	}
 	for _, entry := range files {
-		if err := os.Remove(a.getFilePath(round, entry.Name)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		if err := os.Remove(u.archive.directory.getFilePath(round, entry.Name)); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}
 	}
@@ -196,7 +198,7 @@ func (a *Archive) commitUpload(bucket *Bucket, uploaded *record, files []protoco
 // checkUploadedRound returns nil if bucket lists each file of stored that is not local. It reads no object.
 func (a *Archive) checkUploadedRound(bucket *Bucket, stored *record) error {
 	round := stored.Round.Round
-	names, _, err := a.listExternalFiles(round, stored.Files)
+	names, _, err := a.directory.listExternalFiles(round, stored.Files)
 	if err != nil {
 		return err
 	}
@@ -227,7 +229,7 @@ func (a *Archive) adoptUploadedRound(bucket *Bucket, header protocol.SignedHeade
 	if err != nil {
 		return err
 	}
-	return a.updateRecord(header.Round, func(stored *record) error {
+	return a.records.updateRecord(header.Round, func(stored *record) error {
 		stored.Files, stored.TranscriptVersion, stored.Bucket = adopted.Files, adopted.TranscriptVersion, bucket.String()
 		if adopted.isCertified() {
 			stored.Round.SignedHeader, stored.Round.Shufflers = adopted.Round.SignedHeader, adopted.Round.Shufflers
@@ -257,7 +259,7 @@ func (a *Archive) readUploadedTranscript(bucket *Bucket, adopted *record) error 
 	manifest, err := protocol.ParseManifest(a.config.Network, text)
 	if err != nil {
 		return err
-	} else if manifest.Round != round || !a.isOwnManifest(manifest) {
+	} else if manifest.Round != round || !a.manifests.isOwnManifest(manifest) {
 		return fmt.Errorf("%s is not this operator's manifest of round %d", protocol.ManifestFile, round)
 	}
 	adopted.Files, adopted.TranscriptVersion = manifest.Files, manifest.Version

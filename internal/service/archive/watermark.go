@@ -7,29 +7,29 @@ import "petrel.example/petrel/internal/platform/durable"
 const watermarkName = RoundsName + "/.first-retained"
 
 // loadFirstRetainedRound returns the first round that is within retention, or an earlier one that pruning has yet to check.
-func (a *Archive) loadFirstRetainedRound() uint64 {
-	firstRound := a.latestRound - min(a.latestRound, a.countRetainedRounds()) + 1
+func (p *pruner) loadFirstRetainedRound() uint64 {
+	firstRound := p.archive.config.PublishedRound - min(p.archive.config.PublishedRound, p.archive.countRetainedRounds()) + 1
 	var watermark uint64
 	switch {
-	case a.config.ShouldPruneLastCopy:
+	case p.archive.config.ShouldPruneLastCopy:
 		return firstRound
-	case readEnvelope(a.getPath(watermarkName), &watermark) == nil:
+	case readEnvelope(p.archive.directory.getPath(watermarkName), &watermark) == nil:
 		return min(firstRound, max(watermark, 1))
-	case readEnvelope(a.getFilePath(1, recordName), new(record)) == nil:
+	case readEnvelope(p.archive.directory.getFilePath(1, recordName), new(record)) == nil:
 		return firstRound // Releases before 0.4.0 pruned by retention alone, and wrote no watermark.
 	}
 	return 1
 }
 
 // storeWatermark updates the entry, also on a disk that was replaced meanwhile.
-func (a *Archive) storeWatermark() error {
+func (p *pruner) storeWatermark() error {
 	var stored uint64
-	watermark := a.getFirstRetainedRound()
-	if readEnvelope(a.getPath(watermarkName), &stored) == nil && stored == watermark {
+	watermark := p.archive.inventory.getFirstRetainedRound()
+	if readEnvelope(p.archive.directory.getPath(watermarkName), &stored) == nil && stored == watermark {
 		return nil
 	}
-	if err := CheckNetwork(a.config.Directory, a.config.Network.ID); err != nil {
+	if err := CheckNetwork(p.archive.config.Directory, p.archive.config.Network.ID); err != nil {
 		return err
 	}
-	return writeEnvelope(a.getPath(watermarkName), watermark, durable.WriteFile)
+	return writeEnvelope(p.archive.directory.getPath(watermarkName), watermark, durable.WriteFile)
 }
