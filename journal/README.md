@@ -47,6 +47,7 @@ Each file in [bugs/](bugs) records one bug: its finder, symptom, cause, fix, cos
 | [wait-budgets](wait-budgets.md) | Bounding the time that a round waits for each peer |
 | [failover](failover.md) | Leaving out a failed or slow operator sooner |
 | [schedule-principles](schedule-principles.md) | Rebuilding the schedule on five principles, and comparing it with 0.4.0 |
+| [large-round-failures](large-round-failures.md) | A withheld list, a lost proof, and an operator that is behind on batches |
 | [large-round-waits](large-round-waits.md) | Pauses, slow operators and pools in the schedule of a large round |
 | [false-withdrawals](false-withdrawals.md) | Why healthy operators left large rounds on real machines |
 | [verified-chunks](verified-chunks.md) | Blaming each wrong chunk on its source, and the bound that follows |

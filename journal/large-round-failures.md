@@ -71,7 +71,10 @@ of them only at about 80 s, and the others then followed within 12 s. So we infe
 | It goes last | No. In an earlier run it was last, and still held the chain for 26 s. |
 | It shuffles without its input set | Not built. It would still need the input list to sign and to verify, and a machine that is this far behind is slow too. |
 | It withdraws | No. It does not know the round's size yet, or how far the others are. |
-| Its peers accuse it when it has sent no status 4 s after their own input list, or announced no input list after 12 s | Chosen. The times do not depend on the link rate. |
+| Its peers accuse it when it has sent no status 4 s after their own input list, or announced no input list 20 s after its stage was due | Chosen. The times do not depend on the link rate. |
+
+**The second timeout was wrong at first.** It was 12 s from the accuser's own input list. In a real round of 6,000,000 rows, that excluded an operator 2.4 s after its stage was due, and 0.2 s before its list was open.
+It had been shuffling, so the restart cost 17 s. Only an operator without its input set can be excluded for free.
 
 | From 25 s before the cutoff, for 25 to 80 s | Before | Now |
 |---|---|---|
@@ -86,3 +89,11 @@ An operator that the diagnosis finds slow was also awaited for 2.5 s as if it ha
 
 In that real round, the diagnosis began 45 s after the last event. It waits for two list times, so the probes had measured about 40 MB/s, and the step was 22 s in place of the model's 7.3 s. That is inferred, since no log has the rate.
 Every allowance and budget was then three times as long. We did not raise the rate from the round's own transfers: a shorter step also makes receivers complain about a worker on a busy host, and we had no machines to weigh the two.
+
+## Liars in large rounds
+
+The shorter budget could let liars get an honest operator excluded. We ran 44 stored and drawn plans of four liars with 600,000 rows, before and after these changes. Neither left out an honest operator.
+Six plans became faster by over a tenth, and three slower. Two missed the deadline both times, although not the same two. No bound covers liars at that size.
+
+The largest loss is from 109 s to over 180 s, with four liars that flood the links and withhold their lists. Without the rule for stalled relays that plan takes 87 s: the diagnosis then finds three of the liars, and with the rule it finds none.
+We kept the rule, because it saves 20 s against a single operator, whose time would otherwise be too near the deadline.

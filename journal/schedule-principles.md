@@ -107,3 +107,26 @@ The largest new differences of the last pass, in `mixing-liars`, are from 13.4 t
 
 With these changes, the seeds 0 to 13,381 passed before we stopped a run of 15,000. A search of 72 plans in nine families, with 14 steps each, missed no limit and excluded no healthy operator.
 Those plans were not compared with 0.4.0.
+
+## A fresh comparison, with a control
+
+After [the changes for large rounds](large-round-failures.md), we drew new plans and ran each with both schedules. The control runs 0.4.0 against itself, with another seed for the same faults.
+
+| Plans | Count | Slower | Faster | Still slower over six seeds |
+|---|---|---|---|---|
+| Drawn from all 16 families | 888 | 25 | 63 | 5 |
+| The control: the same plans, 0.4.0 against itself | 888 | 43 | | |
+| Found by searching this schedule in 11 families, 14 steps each | 176 | 17 | 12 | 3 |
+
+**The goal that no round be slower is still missed, and 0.4.0 misses it against itself.** A single run decides nothing where a race picks one of two outcomes: one plan takes 5 s or over 180 s with either schedule, by its seed.
+Among the drawn plans, no family's mean rose by over 2.2%. None of the 36 plans of `large-round` was slower, so the wait for a paused operator needs no exception.
+
+| Cause of a lasting difference | Plans | Factor | Decision |
+|---|---|---|---|
+| An operator that was down during the diagnosis counted as slow for 10 s after its return, and its shares were not fetched. Release 0.4.0 avoided that by accident, through its exception for peers of 0.2.0. | 3, before the table above | 1.08 to 1.25 | Fixed: a restart ends the result. They now have 0.91 to 1.01. |
+| A slow or lying operator completes its list, and so stays for longer. We attribute that to the chunks that a change of source now keeps. | 2 | 1.14, 1.19 | Kept |
+| The diagnosis happens to catch flooding liars in 0.4.0. | 3 | 1.16 to 1.20 | Kept. Both schedules have both outcomes. |
+| Moving cuts meet a fifth accusation 0.2 s later, which starts a new epoch. | 1 | 1.23 | Kept |
+| Not found | 2, with liars | 1.14, 1.44 | |
+
+One drawn plan of `moving-beside-outage` misses the deadline with both schedules and all six seeds. Three operators are down, and one of the other six restarts every 4.6 s, so it belongs to [the open bug](bugs/restarts-in-turn-block-round.md) of restarts in turn.

@@ -19,10 +19,11 @@ const (
 )
 
 // Without its input set, a shuffler cannot start, and neither can its successors. So its exclusion discards no work.
-// Without only its input list, it can shuffle but not sign, so it gets inputListTimeoutFactor times as long.
+// Without only its input list, it can shuffle but not sign. From the stage before its own, it then gets
+// inputListTimeoutFactor times as long, which is what repeating the shuffles costs.
 const (
 	minInputTimeout        = 4 * time.Second
-	inputListTimeoutFactor = 3
+	inputListTimeoutFactor = 5
 )
 
 // accuser signs this operator's accusations.
@@ -111,12 +112,15 @@ func (a *accuser) isUndersized(operator int) bool {
 // lacksInput reports whether the stage of operator waits for its input set or input list, long after this operator
 // has opened those of a large round. It is then behind on batches, for a time that nobody can predict.
 func (a *accuser) lacksInput(operator int) bool {
-	timeout := max(minInputTimeout, a.meter.GetQuorumShuffleTime(a.input.RowCount))
-	if hasInputSet := a.statuses.GetStatus(operator).Round != 0; hasInputSet {
-		timeout *= inputListTimeoutFactor
+	index, stageCount := slices.Index(a.attempt.Order, operator), a.attempt.CountStages()
+	if a.input.RowCount < minLongListRowCount || operator == a.env.Self || index < stageCount {
+		return false
 	}
-	return a.input.RowCount >= minLongListRowCount && operator != a.env.Self && a.timing.Now.Since(0) > timeout &&
-		slices.Index(a.attempt.Order, operator) >= a.attempt.CountStages() &&
+	timeout := max(minInputTimeout, a.meter.GetQuorumShuffleTime(a.input.RowCount))
+	if hasInputSet := a.statuses.GetStatus(operator).Round != 0; !hasInputSet {
+		return a.timing.Now.Since(0) > timeout
+	}
+	return index == stageCount && a.attempt.SinceLastStage.GetElapsed(a.timing.Now) > inputListTimeoutFactor*timeout &&
 		a.statuses.ListHolders(a.getInputFile(), a.input.List, []int{operator}) == nil
 }
 

@@ -93,20 +93,21 @@ func TestSilenceIsToleratedInProportionToTheAttemptsWork(t *testing.T) {
 }
 
 func TestOperatorWithoutInputIsAccusedInALargeRound(t *testing.T) {
-	const hasList, hasSet, hasNothing = 3, 4, 5
+	const dueWithSet, hasList, hasSet, hasNothing = 2, 3, 4, 5
 	for rowCount, expected := range map[int][]machine.OperatorSet{
-		60_000:    {0, 0, 0},
-		2_000_000: {0, machine.NewOperatorSet(hasNothing), machine.NewOperatorSet(hasSet, hasNothing)},
+		minLongListRowCount - 1: {0, 0, 0, 0},
+		2_000_000:               {0, machine.NewOperatorSet(hasNothing), machine.NewOperatorSet(hasNothing), machine.NewOperatorSet(dueWithSet, hasNothing)},
 	} {
 		r := newFixture().decideRound(rowCount)
 		r.finishInput()
-		for _, peer := range []int{2, hasList, 6, 7, 8, 9} {
+		for _, peer := range []int{hasList, 6, 7, 8, 9} {
 			r.announceInputList(peer)
 		}
+		r.fixture.HandleMessage(dueWithSet, gossip.Status{Round: testRound})
 		r.fixture.HandleMessage(hasSet, gossip.Status{Round: testRound})
-		for index, duration := range []time.Duration{minInputTimeout, time.Second, 2 * minInputTimeout} {
+		for index, duration := range []time.Duration{minInputTimeout, time.Second, 14 * time.Second, 2 * time.Second} {
 			r.runFor(duration)
-			accused := r.env.SelectOperators(r.accuser.hasAccused) & machine.NewOperatorSet(hasList, hasSet, hasNothing)
+			accused := r.env.SelectOperators(r.accuser.hasAccused)
 			if accused != expected[index] {
 				t.Errorf("rowCount %d, after %v: accused %09b, expected %09b", rowCount, r.env.Uptime, accused, expected[index])
 			}
