@@ -93,7 +93,7 @@ Every allowance and budget was then three times as long. We did not raise the ra
 ## Liars in large rounds
 
 The shorter budget could let liars get an honest operator excluded. We ran 44 stored and drawn plans of four liars with 600,000 rows, before and after these changes. Neither left out an honest operator.
-Six plans became faster by over a tenth, and three slower. Two missed the deadline both times, although not the same two. No bound covers liars at that size.
+Six plans became faster by over a tenth, and three slower. Two missed the deadline before, and two after. No bound covers liars at that size.
 
-The largest loss is from 109 s to over 180 s, with four liars that flood the links and withhold their lists. Without the rule for stalled relays that plan takes 87 s: the diagnosis then finds three of the liars, and with the rule it finds none.
+The largest loss is from 109 s to over 180 s, with four liars that flood the links and withhold their lists. The diagnosis used to find three of them, and now finds none. Without the rule for stalled relays that plan takes 87 s.
 We kept the rule, because it saves 20 s against a single operator, whose time would otherwise be too near the deadline.

@@ -129,4 +129,4 @@ Among the drawn plans, no family's mean rose by over 2.2%. None of the 36 plans 
 | Moving cuts meet a fifth accusation 0.2 s later, which starts a new epoch. | 1 | 1.23 | Kept |
 | Not found | 2, with liars | 1.14, 1.44 | |
 
-One drawn plan of `moving-beside-outage` misses the deadline with both schedules and all six seeds. Three operators are down, and one of the other six restarts every 4.6 s, so it belongs to [the open bug](bugs/restarts-in-turn-block-round.md) of restarts in turn.
+One drawn plan of `moving-beside-outage` misses the deadline with both schedules and all six seeds. Three operators are down, and one of the other six restarts every 4.6 s, so that each process has passed its release wait for only its last 3 s. That is [an open bug](bugs/alternating-restarts-block-release.md).
