@@ -40,7 +40,7 @@ Times are simulated. "Read" means that the test's source was read, and its old f
 | The scenario `early restarts do not readmit blocked operators`, which fb4cd88 gave another seed and slower restarts | Run: the first form meets its limit since [operators store their link rate](restarts-in-turn-block-round.md). | Restored, as the scenario `restarted operators remember their link rate` |
 | The stolen-key procedure | Read: `opstest` runs a handover that replaces one identity key, and the replacement of an issuer, in separate tests. Run: an independent model tester did both together once, without a thief, alerts or a payout worker. | Open as a whole |
 | `TestCoordinatorMovesUnder100BytesARow` had a round of 60 s instead of 20 s | Changed after a failure at 185.9 bytes a row. Run: it has 20 s again, always loads across the cutoff, and [meets its limit](../pool-intake.md#the-coordinators-bytes-across-a-cutoff). | Restored |
-| The model of liars at any timing allows each round 180 s from the previous one | Run: with 180 s for all five rounds, [seed 44](../supermajority.md) still fails, and the other 155 seeds pass. No promise covers a backlog. | Open |
+| The model of liars at any timing allows each round 180 s from the previous one | Run: with 180 s for all five rounds, [seed 44](../supermajority.md) still fails, and the other 155 seeds pass. No promise covers a backlog. Its timeline has one cause in both slow rounds: exclusions of honest operators force a second epoch, in which the liars spend their budgets again, at 8 or 18 s each. | Open |
 | `TestOneMachineAcceptsRoundsAsLargeAsAnEqualPool` needed `-idle-cores` | Run: the flag is gone, and the bounds are unchanged. [Its operators had disturbed each other](../pool-membership.md). Like the reply-time tests, it needs cores without other load of normal priority. | Restored |
 | `TestRandomFaultsBreakNoPromise` had a quarter of its first rate, and at most 1,500 rows | Run: every eleventh label has 25,600 submissions, at 1,350 a second [in batch requests](../worker-loss.md#random-faults). Single requests stay at 150 a second. | Restored for two ranges |
 | [Five checks that were loosened after 1d17f89](../reviews/replaced-tests-after-1d17f89.md) | Run: the code meets their first forms. | Restored |
