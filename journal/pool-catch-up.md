@@ -46,3 +46,18 @@ a truncated file, a damaged object and the surviving parts of a pool. With two d
 - A peer's coordinator relays all that it serves, and refuses a file with any damage. Different damage at every operator is therefore not repaired.
 - Input IDs and outputs still pass through the coordinator first, are fetched whole, and are downloaded again by the worker.
 - A verification that overlaps a round takes one core, and memory that the round's admission does not count.
+
+## On R4
+
+Commit a010d91d ran on 36 machines with Zen 3 processors, without AVX-512. Operator 9 missed ten rounds of 350,000 rows, and returned while such a round closed every 25 s. That is 24 times the usual load, and a round
+pauses the catch-up for the 11 s that it runs. This is one run, and all 4,200,000 receipts were checked.
+
+| | Result |
+|---|---|
+| Until ready | 3.9 s. It shuffled in the next round, which closed 13 s after its start. |
+| Until all 7.54 GB were on its disks | 56.1 s, of which about 22 s were pauses |
+| Rate | 134 MB/s, or **13% of its four links**; about 22% between the pauses. The goal is 60%. |
+| Until all were verified | 94.6 s |
+| Receipt p99 | 554 and 506 ms, against 465 to 587 ms in the ten rounds before |
+
+Between the pauses, two workers received 200 to 245 MB/s, which fills a link, and the others 50 to 100. One was idle during the second interval, because a round always goes to the same worker.
