@@ -105,6 +105,7 @@ Each file in [bugs/](bugs) records one bug: its finder, symptom, cause, fix, cos
 | [expiry-and-refunds](expiry-and-refunds.md) | When a refund is safe, and how amounts are proved |
 | [payout-loop](payout-loop.md) | Paying or refunding each withdrawal once |
 | [payout-outbox](payout-outbox.md) | Staged settlements, the outbox, grouped charges and purging |
+| [charge-latency](charge-latency.md) | Where a charge waits at 30,000 a second, and what makes its slowest 1% |
 | [payout-typescript](payout-typescript.md) | The Go verifier in a Node.js worker, and the port of the outbox |
 | [verifier-pool](verifier-pool.md) | Verifying a round on several machines, and the input set in bounded memory |
 | [verified-outputs](verified-outputs.md) | Checking proofs before printing outputs |

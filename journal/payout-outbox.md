@@ -198,4 +198,4 @@ A single batch grew until it filled several cores, and each call waited for two 
 medians of 64 and 124 ms, and the old one 72 ms under less contention. So the gain needs idle cores.
 
 The goal of a p99 of 50 ms is missed. The guess that the cold start causes the tail was wrong: runs of 30 s in place of 10 gave 87, 97 and 131 ms, with one batch at a time. Six Node.js processes have the same tail,
-which points to PostgreSQL, but that was not traced.
+which points to PostgreSQL, and [a later trace](charge-latency.md) found several causes.
