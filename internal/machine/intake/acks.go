@@ -37,38 +37,46 @@ type ackTally struct {
 	signers machine.OperatorSet
 }
 
+// ackCollector gathers the acks for this operator's receipts.
+type ackCollector struct {
+	intake             *Machine
+	env                *machine.Env
+	collections        map[roundrecord.Tip]*ackCollection
+	nextAckRequestTime time.Duration
+}
+
 // findCollection returns the collection for tip, or nil if there is none or it has expired.
-func (m *Machine) findCollection(tip roundrecord.Tip) *ackCollection {
-	if collection := m.collections[tip]; collection != nil && m.env.Monotonic-collection.startTime >= AckTimeout {
-		delete(m.collections, tip)
+func (c *ackCollector) findCollection(tip roundrecord.Tip) *ackCollection {
+	if collection := c.collections[tip]; collection != nil && c.env.Monotonic-collection.startTime >= AckTimeout {
+		delete(c.collections, tip)
 	}
-	return m.collections[tip]
+	return c.collections[tip]
 }
 
 // openCollection returns the ID of the running collection for tip, or of a new one with nonce.
-func (m *Machine) openCollection(tip roundrecord.Tip, nonce uint64) CollectionID {
-	if m.findCollection(tip) == nil {
-		m.collections[tip] = &ackCollection{nonce: nonce, startTime: m.env.Monotonic}
+func (c *ackCollector) openCollection(tip roundrecord.Tip, nonce uint64) CollectionID {
+	if c.findCollection(tip) == nil {
+		c.collections[tip] = &ackCollection{nonce: nonce, startTime: c.env.Monotonic}
 	}
-	return CollectionID{tip, m.collections[tip].nonce}
+	return CollectionID{tip, c.collections[tip].nonce}
 }
 
-func (m *Machine) broadcastAckRequest(collections ...CollectionID) {
-	m.env.Broadcast(AckRequest{collections})
-	m.handleAckRequest(m.env.Self, AckRequest{collections})
+func (c *ackCollector) broadcastAckRequest(collections ...CollectionID) {
+	c.env.Broadcast(AckRequest{collections})
+	c.intake.handleAckRequest(c.env.Self, AckRequest{collections})
 }
 
-func (m *Machine) repeatAckRequests() {
-	m.nextAckRequestTime = m.env.Uptime + ackRequestInterval
+func (c *ackCollector) repeatAckRequests() {
+	c.nextAckRequestTime = c.env.Uptime + ackRequestInterval
 	var overdue []CollectionID
-	for tip := range m.collections {
-		if collection := m.findCollection(tip); collection != nil && m.env.Monotonic-collection.startTime >= ackRequestInterval {
+	for tip := range c.collections {
+		if collection := c.findCollection(tip); collection != nil && c.env.Monotonic-collection.startTime >= ackRequestInterval {
 			overdue = append(overdue, CollectionID{tip, collection.nonce})
 		}
 	}
 	slices.SortFunc(overdue, func(a, b CollectionID) int { return a.Tip.Compare(b.Tip) })
 	for collections := range slices.Chunk(overdue, maxAckRequestSize) {
-		m.broadcastAckRequest(collections...)
+		c.broadcastAckRequest(collections...)
 	}
 }
 
@@ -131,11 +139,11 @@ func (m *Machine) getUnconditionalTarget(label uint64) uint64 {
 // operator as recipient gets only the ack that completes a receipt. No other function signs an ack.
 func (m *Machine) sendAck(recipient int, held *batch, nonce uint64) {
 	target, isAllowed := m.chooseTarget(held)
-	if isAllowed && !m.isReplicated(held) {
-		m.deferAck(recipient, held, nonce)
+	if isAllowed && !m.holders.isReplicated(held) {
+		m.holders.deferAck(recipient, held, nonce)
 		return
 	}
-	if !isAllowed || recipient == m.env.Self && !m.lacksOneAck(held.tip, target) {
+	if !isAllowed || recipient == m.env.Self && !m.acks.lacksOneAck(held.tip, target) {
 		return
 	}
 	ack := Ack{Tip: held.tip, Nonce: nonce, Target: target}
@@ -148,39 +156,39 @@ func (m *Machine) sendAck(recipient int, held *batch, nonce uint64) {
 	}
 	ack.Signature = *held.ack
 	if recipient == m.env.Self {
-		m.handleAck(recipient, ack)
+		m.acks.handleAck(recipient, ack)
 	} else {
 		m.env.Send(recipient, ack)
 	}
 }
 
 // selectTallies returns the part of collection.tallies for which an ack of label with target counts.
-func (m *Machine) selectTallies(collection *ackCollection, label, target uint64) []ackTally {
+func (c *ackCollector) selectTallies(collection *ackCollection, label, target uint64) []ackTally {
 	switch {
 	case target == label, target == label+1:
 		return collection.tallies[target-label:][:1]
-	case target == AnyTarget && !protocol.IsSupermajority(m.env):
+	case target == AnyTarget && !protocol.IsSupermajority(c.env):
 		return collection.tallies[:]
 	}
 	return nil
 }
 
-func (m *Machine) lacksOneAck(tip roundrecord.Tip, target uint64) bool {
-	collection := m.findCollection(tip)
-	return collection != nil && slices.ContainsFunc(m.selectTallies(collection, tip.Label, target), func(t ackTally) bool {
-		return t.signers.Len() == m.env.Quorum()-1
+func (c *ackCollector) lacksOneAck(tip roundrecord.Tip, target uint64) bool {
+	collection := c.findCollection(tip)
+	return collection != nil && slices.ContainsFunc(c.selectTallies(collection, tip.Label, target), func(t ackTally) bool {
+		return t.signers.Len() == c.env.Quorum()-1
 	})
 }
 
 // handleAck verifies an ack only while it is needed for a quorum.
-func (m *Machine) handleAck(sender int, ack Ack) {
-	collection := m.findCollection(ack.Tip)
+func (c *ackCollector) handleAck(sender int, ack Ack) {
+	collection := c.findCollection(ack.Tip)
 	if collection == nil || ack.Nonce != collection.nonce || ack.Signature.Operator != sender {
 		return
 	}
-	tallies := m.selectTallies(collection, ack.Tip.Label, ack.Target)
+	tallies := c.selectTallies(collection, ack.Tip.Label, ack.Target)
 	isNew := slices.ContainsFunc(tallies, func(t ackTally) bool { return !t.signers.Contains(sender) })
-	if isNew && sender != m.env.Self && m.env.Keys.Verify(ack.Statement(m.env), ack.Signature) != nil {
+	if isNew && sender != c.env.Self && c.env.Keys.Verify(ack.Statement(c.env), ack.Signature) != nil {
 		return
 	}
 	for index := range tallies {
@@ -190,23 +198,23 @@ func (m *Machine) handleAck(sender int, ack Ack) {
 		}
 		tally.signers.Add(sender)
 		tally.acks = append(tally.acks, ack.Signature)
-		if len(tally.acks) == m.env.Quorum() {
-			m.issueReceipts(ack.Tip, tally.acks)
+		if len(tally.acks) == c.env.Quorum() {
+			c.issueReceipts(ack.Tip, tally.acks)
 			return
 		}
 	}
-	if held := m.findHeld(ack.Tip); held != nil && sender != m.env.Self && m.lacksOneAck(ack.Tip, ack.Target) {
-		m.sendAck(m.env.Self, held, ack.Nonce)
+	if held := c.intake.findHeld(ack.Tip); held != nil && sender != c.env.Self && c.lacksOneAck(ack.Tip, ack.Target) {
+		c.intake.sendAck(c.env.Self, held, ack.Nonce)
 	}
 }
 
-func (m *Machine) issueReceipts(tip roundrecord.Tip, acks []protocol.Signature) {
-	delete(m.collections, tip)
+func (c *ackCollector) issueReceipts(tip roundrecord.Tip, acks []protocol.Signature) {
+	delete(c.collections, tip)
 	roundrecord.SortSignatures(acks)
-	m.env.Start(IssueReceipts{tip, acks})
-	if held := m.findHeld(tip); held != nil && held.Acks == nil {
+	c.env.Start(IssueReceipts{tip, acks})
+	if held := c.intake.findHeld(tip); held != nil && held.Acks == nil {
 		// The receipts wait for this write, because the acks are the evidence if they are lost.
 		held.Acks = acks
-		m.storeHeader(held)
+		c.intake.storeHeader(held)
 	}
 }

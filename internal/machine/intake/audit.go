@@ -28,63 +28,71 @@ type auditRecord struct {
 	IsLabelDeleted bool
 }
 
+// auditLog tracks the audits until they have finished, across restarts.
+type auditLog struct {
+	env        *machine.Env
+	unfinished map[uint64]auditRecord // By label.
+	// interrupted has the jobs that this process must still start.
+	interrupted map[uint64]AuditLabel
+}
+
 func (job AuditLabel) addBatch(hash protocol.Hash, record headerRecord) {
 	if record.IsAcked || record.Acks != nil {
 		job.Acks[hash] = record.Acks
 	}
 }
 
-func (m *Machine) startAudit(label uint64) {
+func (a *auditLog) startAudit(label uint64, batches map[protocol.Hash]*batch) {
 	job := AuditLabel{label, map[protocol.Hash][]protocol.Signature{}}
-	for hash, stored := range m.labels[label].batches {
+	for hash, stored := range batches {
 		job.addBatch(hash, stored.headerRecord)
 	}
 	if len(job.Acks) > 0 {
-		m.storeAudit(auditRecord{Label: label})
-		m.env.Start(job)
+		a.storeAudit(auditRecord{Label: label})
+		a.env.Start(job)
 	}
 }
 
-func (m *Machine) storeAudit(record auditRecord) {
-	m.audits[record.Label] = record
-	m.env.Put(machine.FormatRoundKey(auditPrefix, record.Label), record)
+func (a *auditLog) storeAudit(record auditRecord) {
+	a.unfinished[record.Label] = record
+	a.env.Put(machine.FormatRoundKey(auditPrefix, record.Label), record)
 }
 
-func (m *Machine) restoreAudit(value []byte) error {
+func (a *auditLog) restoreAudit(value []byte) error {
 	var record auditRecord
 	err := machine.Decode(value, &record)
-	m.audits[record.Label], m.interruptedAudits[record.Label] = record, AuditLabel{record.Label, map[protocol.Hash][]protocol.Signature{}}
+	a.unfinished[record.Label], a.interrupted[record.Label] = record, AuditLabel{record.Label, map[protocol.Hash][]protocol.Signature{}}
 	return err
 }
 
-func (m *Machine) repeatInterruptedAudits() {
-	if len(m.interruptedAudits) == 0 {
+func (a *auditLog) repeatInterruptedAudits() {
+	if len(a.interrupted) == 0 {
 		return
 	}
-	for _, label := range slices.Sorted(maps.Keys(m.interruptedAudits)) {
-		m.env.Start(m.interruptedAudits[label])
+	for _, label := range slices.Sorted(maps.Keys(a.interrupted)) {
+		a.env.Start(a.interrupted[label])
 	}
-	clear(m.interruptedAudits)
+	clear(a.interrupted)
 }
 
-func (m *Machine) finishAudit(label uint64) {
-	record := m.audits[label]
-	delete(m.audits, label)
-	if m.env.DeletePrefix(machine.FormatRoundKey(auditPrefix, label)); record.IsLabelDeleted {
-		m.deleteLabelRecords(label)
+func (a *auditLog) finishAudit(label uint64) {
+	record := a.unfinished[label]
+	delete(a.unfinished, label)
+	if a.env.DeletePrefix(machine.FormatRoundKey(auditPrefix, label)); record.IsLabelDeleted {
+		a.deleteLabelRecords(label)
 	}
 }
 
 // deleteLabelRecords leaves the records of an unfinished audit to finishAudit.
-func (m *Machine) deleteLabelRecords(label uint64) {
+func (a *auditLog) deleteLabelRecords(label uint64) {
 	prefixes := []string{bodyPrefix, lanePrefix}
-	if _, isUnfinished := m.audits[label]; isUnfinished {
-		m.storeAudit(auditRecord{Label: label, IsLabelDeleted: true})
+	if _, isUnfinished := a.unfinished[label]; isUnfinished {
+		a.storeAudit(auditRecord{Label: label, IsLabelDeleted: true})
 	} else {
 		prefixes = append(prefixes, headerPrefix, idsPrefix)
 	}
 	for _, prefix := range prefixes {
-		m.env.DeletePrefix(machine.FormatRoundKey(prefix, label))
+		a.env.DeletePrefix(machine.FormatRoundKey(prefix, label))
 	}
 }
 

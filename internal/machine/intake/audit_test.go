@@ -12,7 +12,7 @@ func TestAcksOfReceiptAreStoredBeforeItIsIssued(t *testing.T) {
 	tip := c.submitBatch(NewLane(1, 1, 1), 1)
 	c.runFor(time.Second)
 	acks, n := c.nodes[1].findHeld(tip).Acks, c.nodes[2]
-	n.issueReceipts(tip, acks)
+	n.acks.issueReceipts(tip, acks)
 	var stored headerRecord
 	for _, write := range n.env.TakeEffects().Writes {
 		if write.Key == formatKey(headerPrefix, tip) {

@@ -54,17 +54,19 @@ func (m *Machine) listClosingTips(round uint64) (tips []roundrecord.Tip) {
 }
 
 // isAwaitingClosingTips reports whether the next round to be decided is closed and not sealed.
-func (m *Machine) isAwaitingClosingTips() bool {
-	return m.progress.ClosedRound == m.env.GetDecidedRound()+1 && m.sealedRound < m.progress.ClosedRound
+func (f *fetcher) isAwaitingClosingTips() bool {
+	return f.intake.progress.ClosedRound == f.env.GetDecidedRound()+1 && f.intake.sealedRound < f.intake.progress.ClosedRound
 }
 
 // mayDisplaceClosingTips reports whether peer has named the batch of pending only in a seal or
 // proposal, while its closing tips may be missing. Such a batch can be excess, which is not
 // stored before this operator's seal, so the request would be repeated until the batch timeout.
-func (m *Machine) mayDisplaceClosingTips(pending *fetch, peer int) bool {
-	account, round := getGossipAccount(peer), m.progress.ClosedRound
-	hasFetches := func(label uint64) bool { return m.labels[label] != nil && m.labels[label].fetchCounts[account] > 0 }
-	return m.isAwaitingClosingTips() && !m.isAbstaining && !pending.isCertified && !slices.Contains(pending.accounts, account) &&
+func (f *fetcher) mayDisplaceClosingTips(pending *fetch, peer int) bool {
+	account, round := getGossipAccount(peer), f.intake.progress.ClosedRound
+	hasFetches := func(label uint64) bool {
+		return f.intake.labels[label] != nil && f.intake.labels[label].fetchCounts[account] > 0
+	}
+	return f.isAwaitingClosingTips() && !f.intake.isAbstaining && !pending.isCertified && !slices.Contains(pending.accounts, account) &&
 		(hasFetches(round-1) || hasFetches(round))
 }
 
@@ -77,7 +79,7 @@ func (m *Machine) AdoptClosingTips(peer int, tips []roundrecord.Tip) (missing []
 			continue
 		}
 		missing = append(missing, tip)
-		if pending := m.fetchTip(getGossipAccount(peer), tip, fetchDelay); pending != nil {
+		if pending := m.fetcher.fetchTip(getGossipAccount(peer), tip, fetchDelay); pending != nil {
 			pending.raisePriority(closingPriority)
 			pending.deferralDeadline = min(pending.deferralDeadline, m.env.Uptime+maxClosingDeferral)
 		}

@@ -4,7 +4,9 @@ import (
 	"slices"
 	"time"
 
+	"petrel.example/petrel/internal/machine"
 	"petrel.example/petrel/internal/roundrecord"
+	"petrel.example/petrel/protocol"
 )
 
 // Duplicate batches show that requests are timing out behind each other's replies. Each peer then
@@ -38,31 +40,42 @@ type requestLimit struct {
 	credit int
 }
 
+// requestPacer limits the requests for batches during congestion.
+type requestPacer struct {
+	env               *machine.Env
+	congestionEndTime time.Duration
+	requestLimits     [fetchPriorityCount][protocol.MaxOperatorCount + 1]requestLimit
+}
+
+func (p *requestPacer) reportCongestion() {
+	p.congestionEndTime = p.env.Uptime + p.getCongestionInterval()
+}
+
 // getCongestionInterval returns how long duplicates count as congestion, and the
 // time between two requests to one peer while they do.
-func (m *Machine) getCongestionInterval() time.Duration {
-	return min(maxCongestionInterval, m.env.Network.RoundDuration/16)
+func (p *requestPacer) getCongestionInterval() time.Duration {
+	return min(maxCongestionInterval, p.env.Network.RoundDuration/16)
 }
 
-func (m *Machine) isLimitActive(limit *requestLimit) bool {
-	return m.env.Uptime < min(m.congestionEndTime, limit.nextTime)
+func (p *requestPacer) isLimitActive(limit *requestLimit) bool {
+	return p.env.Uptime < min(p.congestionEndTime, limit.nextTime)
 }
 
-func (m *Machine) chargeRequest(limit *requestLimit) {
-	if limit.credit--; !m.isLimitActive(limit) {
+func (p *requestPacer) chargeRequest(limit *requestLimit) {
+	if limit.credit--; !p.isLimitActive(limit) {
 		limit.credit = 0
 	}
-	limit.nextTime = m.env.Uptime + m.getCongestionInterval()
+	limit.nextTime = p.env.Uptime + p.getCongestionInterval()
 }
 
 // creditReply records that the range of pending, of replyWeight, has arrived from supplier. A small
 // reply congests no link, so it counts for every peer that was asked, whichever answered first.
-func (m *Machine) creditReply(pending *fetch, supplier, replyWeight int) {
+func (p *requestPacer) creditReply(pending *fetch, supplier, replyWeight int) {
 	if pending.priority == backgroundPriority {
 		return
 	}
 	for peer, duration := range pending.replyDurations {
-		limit := &m.requestLimits[pending.priority][peer]
+		limit := &p.requestLimits[pending.priority][peer]
 		if replyWeight <= maxSmallReplyWeight && (peer == supplier || duration == never) {
 			limit.credit = min(limit.credit+2, maxRequestCredit)
 		} else if peer == supplier || peer == pending.lastRecipient {
@@ -74,14 +87,14 @@ func (m *Machine) creditReply(pending *fetch, supplier, replyWeight int) {
 // mustYieldUplink reports whether the request of peer for tip is dropped, because peer and the source of
 // tip are flooding, and other peers are fetching such batches. A flooding peer would otherwise take its
 // share of the link over which its own flood must reach them. It is served again once they are done.
-func (m *Machine) mustYieldUplink(peer int, tip roundrecord.Tip) bool {
-	held := m.findHeld(tip)
-	if held == nil || !m.isFlooding(tip.Label, held.Batch.Header.Source) {
+func (f *fetcher) mustYieldUplink(peer int, tip roundrecord.Tip) bool {
+	held := f.intake.findHeld(tip)
+	if held == nil || !f.intake.isFlooding(tip.Label, held.Batch.Header.Source) {
 		return false
 	}
-	if !slices.ContainsFunc(m.listLabels(), func(label uint64) bool { return m.isFlooding(label, peer) }) {
-		m.floodReplyTime = m.env.Uptime + m.getCongestionInterval()
+	if !slices.ContainsFunc(f.intake.listLabels(), func(label uint64) bool { return f.intake.isFlooding(label, peer) }) {
+		f.floodReplyTime = f.env.Uptime + f.pacer.getCongestionInterval()
 		return false
 	}
-	return m.env.Uptime < m.floodReplyTime
+	return f.env.Uptime < f.floodReplyTime
 }

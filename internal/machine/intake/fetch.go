@@ -66,6 +66,16 @@ type fetch struct {
 	replyDurations map[int]time.Duration
 }
 
+// fetcher requests missing batches from peers, and answers their requests.
+type fetcher struct {
+	intake        *Machine
+	env           *machine.Env
+	pacer         requestPacer
+	nextFetchTime time.Duration
+	// floodReplyTime is the uptime until which the batches of a flood are being sent to peers that do not flood.
+	floodReplyTime time.Duration
+}
+
 func getWeight(header protocol.BatchHeader) int { return header.Count + batchWeight }
 
 // Fetch obtains the missing batches under tips from the peer holder, within the
@@ -73,7 +83,7 @@ func getWeight(header protocol.BatchHeader) int { return header.Count + batchWei
 func (m *Machine) Fetch(holder int, tips []roundrecord.Tip) {
 	for _, tip := range tips {
 		isRoundWaiting := max(tip.Label, m.progress.PublishedRound+1) <= m.progress.ClosedRound
-		if pending := m.fetchTip(holder, tip, fetchDelay); pending != nil && isRoundWaiting {
+		if pending := m.fetcher.fetchTip(holder, tip, fetchDelay); pending != nil && isRoundWaiting {
 			pending.raisePriority(agreementPriority)
 		}
 	}
@@ -94,11 +104,11 @@ func (m *Machine) FetchCertified(tips []roundrecord.Tip) { m.Fetch(m.env.Self, t
 // fetchTip adds account to the fetch of the newest missing batch under tip, unless
 // account has too many fetches. This operator as account marks the fetch as
 // certified. A delay of 0 also exempts the fetch from deferral. It returns the fetch, or nil.
-func (m *Machine) fetchTip(account int, tip roundrecord.Tip, delay time.Duration) *fetch {
-	if !m.getWindow().CanStore(tip.Label) {
+func (f *fetcher) fetchTip(account int, tip roundrecord.Tip, delay time.Duration) *fetch {
+	if !f.intake.getWindow().CanStore(tip.Label) {
 		return nil
 	}
-	label := m.getOrCreateLabel(tip.Label)
+	label := f.intake.getOrCreateLabel(tip.Label)
 	missing, isFound := label.findMissing(tip.Hash)
 	if !isFound || label.fetchCounts[account] >= MaxFetchesPerAccount {
 		return nil
@@ -106,18 +116,18 @@ func (m *Machine) fetchTip(account int, tip roundrecord.Tip, delay time.Duration
 	pending := label.fetches[missing]
 	if pending == nil {
 		pending = &fetch{
-			dueTime:          m.env.Uptime + delay,
-			deferralDeadline: m.env.Uptime + min(maxFetchDeferral, m.env.Network.RoundDuration/16),
-			lastRecipient:    m.env.Self,
+			dueTime:          f.env.Uptime + delay,
+			deferralDeadline: f.env.Uptime + min(maxFetchDeferral, f.env.Network.RoundDuration/16),
+			lastRecipient:    f.env.Self,
 			replyDurations:   map[int]time.Duration{},
 		}
 		label.fetches[missing] = pending
-		m.nextFetchTime = min(m.nextFetchTime, pending.dueTime)
+		f.nextFetchTime = min(f.nextFetchTime, pending.dueTime)
 	}
 	if delay == 0 {
 		pending.deferralDeadline = 0
 	}
-	if account == m.env.Self {
+	if account == f.env.Self {
 		pending.isCertified = true
 	} else if !slices.Contains(pending.accounts, account) {
 		pending.holders.Add(max(account, -account))
@@ -128,7 +138,7 @@ func (m *Machine) fetchTip(account int, tip roundrecord.Tip, delay time.Duration
 }
 
 // continueFetch moves the fetch of stored, if there is one, to the next missing ancestor.
-func (m *Machine) continueFetch(label *labelState, stored *batch, verified BatchVerified) {
+func (f *fetcher) continueFetch(label *labelState, stored *batch, verified BatchVerified) {
 	header, sender := stored.Batch.Header, verified.Sender
 	// A single process pushes its lane in order, so a missing ancestor is then not in transit.
 	var delay time.Duration
@@ -141,25 +151,25 @@ func (m *Machine) continueFetch(label *labelState, stored *batch, verified Batch
 		var next *fetch
 		for _, account := range finished.accounts {
 			label.fetchCounts[account]--
-			next = cmp.Or(m.fetchTip(account, stored.tip, delay), next)
+			next = cmp.Or(f.fetchTip(account, stored.tip, delay), next)
 		}
 		if finished.isCertified {
-			next = m.fetchTip(m.env.Self, stored.tip, delay)
+			next = f.fetchTip(f.env.Self, stored.tip, delay)
 		}
-		m.advanceRange(label, finished, stored, sender)
+		f.advanceRange(label, finished, stored, sender)
 		if next != nil {
 			next.inheritRequest(finished)
-			m.nextFetchTime = min(m.nextFetchTime, next.dueTime)
+			f.nextFetchTime = min(f.nextFetchTime, next.dueTime)
 		}
 	}
-	if sender == header.Source && sender != m.env.Self {
-		label.lastPushTime = m.env.Uptime
-		m.fetchTip(sender, stored.tip, delay)
+	if sender == header.Source && sender != f.env.Self {
+		label.lastPushTime = f.env.Uptime
+		f.fetchTip(sender, stored.tip, delay)
 	}
 }
 
 // advanceRange deducts stored, and its ancestors that arrived earlier, from the range that pending has requested.
-func (m *Machine) advanceRange(label *labelState, pending *fetch, stored *batch, sender int) {
+func (f *fetcher) advanceRange(label *labelState, pending *fetch, stored *batch, sender int) {
 	if pending.remainingWeight <= 0 {
 		return
 	}
@@ -176,8 +186,8 @@ func (m *Machine) advanceRange(label *labelState, pending *fetch, stored *batch,
 	if _, wasAsked := pending.replyDurations[sender]; wasAsked {
 		supplier = sender
 	}
-	pending.replyDurations[supplier] = m.env.Uptime - pending.requestTime
-	m.creditReply(pending, supplier, rangeWeight-pending.remainingWeight)
+	pending.replyDurations[supplier] = f.env.Uptime - pending.requestTime
+	f.pacer.creditReply(pending, supplier, rangeWeight-pending.remainingWeight)
 	pending.remainingWeight = 0
 }
 
@@ -194,20 +204,20 @@ func (f *fetch) inheritRequest(finished *fetch) {
 	}
 }
 
-func (m *Machine) sendDueFetches() {
-	m.nextFetchTime = never
-	for _, number := range m.listLabels() {
-		label := m.labels[number]
-		if number > m.progress.ClosedRound && label.hasExcess && m.isAwaitingClosingTips() {
-			m.nextFetchTime = min(m.nextFetchTime, m.env.Uptime+fetchDelay)
+func (f *fetcher) sendDueFetches() {
+	f.nextFetchTime = never
+	for _, number := range f.intake.listLabels() {
+		label := f.intake.labels[number]
+		if number > f.intake.progress.ClosedRound && label.hasExcess && f.isAwaitingClosingTips() {
+			f.nextFetchTime = min(f.nextFetchTime, f.env.Uptime+fetchDelay)
 			continue
 		}
 		var due []protocol.Hash
 		for hash, pending := range label.fetches {
-			if pending.dueTime <= m.env.Uptime {
+			if pending.dueTime <= f.env.Uptime {
 				due = append(due, hash)
 			} else {
-				m.nextFetchTime = min(m.nextFetchTime, pending.dueTime)
+				f.nextFetchTime = min(f.nextFetchTime, pending.dueTime)
 			}
 		}
 		if len(due) == 0 {
@@ -216,16 +226,16 @@ func (m *Machine) sendDueFetches() {
 		slices.SortFunc(due, protocol.Hash.Compare)
 		stored, held := label.storedTips.listHashes(), label.endorsedTips.listHashes()
 		fetched := slices.SortedFunc(maps.Keys(label.fetches), protocol.Hash.Compare)
-		isReceiving := m.env.Uptime < label.lastPushTime+fetchDelay
+		isReceiving := f.env.Uptime < label.lastPushTime+fetchDelay
 		for _, hash := range due {
 			pending := label.fetches[hash]
-			if isReceiving && m.env.Uptime < pending.deferralDeadline {
-				pending.dueTime = m.env.Uptime + fetchDelay
+			if isReceiving && f.env.Uptime < pending.deferralDeadline {
+				pending.dueTime = f.env.Uptime + fetchDelay
 			} else {
 				tip, ends := roundrecord.Tip{Label: number, Hash: hash}, pending.listRangeEnds(hash, stored, held, fetched)
-				m.sendFetchRequest(pending, FetchRequest{Tip: tip, Stored: ends, AllowsAnyOrder: !label.hasExcess})
+				f.sendFetchRequest(pending, FetchRequest{Tip: tip, Stored: ends, AllowsAnyOrder: !label.hasExcess})
 			}
-			m.nextFetchTime = min(m.nextFetchTime, pending.dueTime)
+			f.nextFetchTime = min(f.nextFetchTime, pending.dueTime)
 		}
 	}
 }
@@ -262,19 +272,19 @@ func (s tipSet) listHashes() (hashes []protocol.Hash) {
 
 // sendFetchRequest asks the holder with the shortest reply duration, and equal ones in
 // rotation. A certified batch that none of them supplies is requested from the other peers too.
-func (m *Machine) sendFetchRequest(pending *fetch, request FetchRequest) {
+func (f *fetcher) sendFetchRequest(pending *fetch, request FetchRequest) {
 	candidateCount := pending.holders.Len()
 	canAskAnyPeer := pending.isCertified && pending.unansweredCount >= candidateCount
 	if canAskAnyPeer {
-		candidateCount = m.env.OperatorCount()
+		candidateCount = f.env.OperatorCount()
 	}
-	limits := &m.requestLimits[pending.priority]
-	recipient, resumeTime := 0, m.congestionEndTime
-	for offset := range m.env.OperatorCount() {
-		switch peer := (pending.lastRecipient+offset)%m.env.OperatorCount() + 1; {
-		case peer == m.env.Self || !pending.holders.Contains(peer) && !canAskAnyPeer:
-		case m.mayDisplaceClosingTips(pending, peer):
-		case m.isLimitActive(&limits[peer]) && limits[peer].credit == 0:
+	limits := &f.pacer.requestLimits[pending.priority]
+	recipient, resumeTime := 0, f.pacer.congestionEndTime
+	for offset := range f.env.OperatorCount() {
+		switch peer := (pending.lastRecipient+offset)%f.env.OperatorCount() + 1; {
+		case peer == f.env.Self || !pending.holders.Contains(peer) && !canAskAnyPeer:
+		case f.mayDisplaceClosingTips(pending, peer):
+		case f.pacer.isLimitActive(&limits[peer]) && limits[peer].credit == 0:
 			resumeTime = min(resumeTime, limits[peer].nextTime)
 		case recipient == 0 || pending.replyDurations[peer] < pending.replyDurations[recipient]:
 			recipient = peer
@@ -286,22 +296,22 @@ func (m *Machine) sendFetchRequest(pending *fetch, request FetchRequest) {
 		}
 		return
 	}
-	m.env.Send(recipient, request)
-	m.chargeRequest(&limits[recipient])
+	f.env.Send(recipient, request)
+	f.pacer.chargeRequest(&limits[recipient])
 	pending.lastRecipient = recipient
-	pending.requestTime, pending.replyDurations[recipient] = m.env.Uptime, never
-	pending.dueTime = m.env.Uptime + fetchTimeout<<min(pending.unansweredCount/candidateCount, maxTimeoutDoublings)
+	pending.requestTime, pending.replyDurations[recipient] = f.env.Uptime, never
+	pending.dueTime = f.env.Uptime + fetchTimeout<<min(pending.unansweredCount/candidateCount, maxTimeoutDoublings)
 	pending.unansweredCount++
 	pending.remainingWeight = rangeWeight
 }
 
-func (m *Machine) handleFetchRequest(sender int, request FetchRequest) {
-	if len(request.Stored) > maxStoredHashes || m.mustYieldUplink(sender, request.Tip) {
+func (f *fetcher) handleFetchRequest(sender int, request FetchRequest) {
+	if len(request.Stored) > maxStoredHashes || f.mustYieldUplink(sender, request.Tip) {
 		return
 	}
 	var hashes []protocol.Hash
 	weight := 0
-	for held := m.findHeld(request.Tip); held != nil && weight < rangeWeight; held = held.parent {
+	for held := f.intake.findHeld(request.Tip); held != nil && weight < rangeWeight; held = held.parent {
 		if slices.Contains(request.Stored, held.tip.Hash) {
 			break
 		}
@@ -309,7 +319,7 @@ func (m *Machine) handleFetchRequest(sender int, request FetchRequest) {
 		weight += getWeight(held.Batch.Header)
 	}
 	if len(hashes) > 0 {
-		m.env.Start(SendBatches{Recipient: sender, Label: request.Tip.Label, Hashes: hashes, AllowsAnyOrder: request.AllowsAnyOrder})
+		f.env.Start(SendBatches{Recipient: sender, Label: request.Tip.Label, Hashes: hashes, AllowsAnyOrder: request.AllowsAnyOrder})
 	}
 }
 
@@ -334,7 +344,7 @@ func (m *Machine) handleTipGossip(sender int, gossip TipGossip) {
 	for _, tip := range gossip.Tips {
 		if held := m.findHeld(tip); held != nil {
 			m.endorseChain(m.labels[tip.Label], held, sender)
-		} else if pending := m.fetchTip(getGossipAccount(sender), tip, fetchDelay); pending != nil && gossip.IsUrgent {
+		} else if pending := m.fetcher.fetchTip(getGossipAccount(sender), tip, fetchDelay); pending != nil && gossip.IsUrgent {
 			pending.deferralDeadline = min(pending.deferralDeadline, m.env.Uptime+maxClosingDeferral)
 		}
 	}

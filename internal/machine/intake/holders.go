@@ -36,8 +36,8 @@ const (
 	maxEarlyTipCount = 4096
 )
 
-func (m *Machine) getReplicationTimeout() time.Duration {
-	return min(MaxReplicationTimeout, m.env.Network.RoundDuration/8)
+func (h *holderTracker) getReplicationTimeout() time.Duration {
+	return min(MaxReplicationTimeout, h.env.Network.RoundDuration/8)
 }
 
 // holderWait is the acks of one batch that wait for its replication.
@@ -47,8 +47,10 @@ type holderWait struct {
 	nonces    map[int]uint64 // By recipient.
 }
 
-// holderState is the part of a Machine that delays acks. Times are values of Env.Uptime.
-type holderState struct {
+// holderTracker exchanges HeldTips, and delays acks until their batches are replicated. Times are values of Env.Uptime.
+type holderTracker struct {
+	intake *Machine
+	env    *machine.Env
 	// recentWaits lists the waits, oldest first, that have caused no urgent gossip yet, and
 	// overdueWaits the others. Both can include waits that have ended.
 	recentWaits, overdueWaits []*holderWait
@@ -64,47 +66,47 @@ type holderState struct {
 
 // isCatchingUp reports whether this operator fetches the batches of its outage. It holds no new batch until it has their
 // ancestors, so each ack of a bare quorum would wait for it until the replication timeout.
-func (m *Machine) isCatchingUp() bool {
-	if m.hasCaughtUp || m.env.Uptime >= m.outageEndTime+maxCatchUpTime {
+func (h *holderTracker) isCatchingUp() bool {
+	if h.hasCaughtUp || h.env.Uptime >= h.outageEndTime+maxCatchUpTime {
 		return false
 	}
-	for _, label := range m.labels {
+	for _, label := range h.intake.labels {
 		if len(label.fetches) > 0 {
 			return true
 		}
 	}
-	m.hasCaughtUp = m.env.Uptime >= m.outageEndTime+heldTipsTimeout // The peers' gossip has arrived by then.
+	h.hasCaughtUp = h.env.Uptime >= h.outageEndTime+heldTipsTimeout // The peers' gossip has arrived by then.
 	return false
 }
 
 // isReplicated reports whether the acks of held need wait for no more holders.
-func (m *Machine) isReplicated(held *batch) bool {
-	if held.IsAcked || held.isInInputSet || held.hasWaitEnded || protocol.IsSupermajority(m.env) {
+func (h *holderTracker) isReplicated(held *batch) bool {
+	if held.IsAcked || held.isInInputSet || held.hasWaitEnded || protocol.IsSupermajority(h.env) {
 		return true
 	}
 	holders, source := held.holders, held.Batch.Header.Source
-	holders.Add(m.env.Self)
-	exempt := m.absentPeers
+	holders.Add(h.env.Self)
+	exempt := h.absentPeers
 	exempt.Add(source) // A source does not announce its batches before it acks them.
-	if m.labels[held.tip.Label].coveredPeers.Contains(source) {
+	if h.intake.labels[held.tip.Label].coveredPeers.Contains(source) {
 		holders.Add(source)
 	}
-	return holders.Len() > m.env.Quorum() || (holders|exempt).Len() == m.env.OperatorCount()
+	return holders.Len() > h.env.Quorum() || (holders|exempt).Len() == h.env.OperatorCount()
 }
 
 // deferAck repeats the call of sendAck once held is replicated.
-func (m *Machine) deferAck(recipient int, held *batch, nonce uint64) {
+func (h *holderTracker) deferAck(recipient int, held *batch, nonce uint64) {
 	if held.wait == nil {
-		held.wait = &holderWait{held, m.env.Uptime, map[int]uint64{}}
-		m.recentWaits = append(m.recentWaits, held.wait)
+		held.wait = &holderWait{held, h.env.Uptime, map[int]uint64{}}
+		h.recentWaits = append(h.recentWaits, held.wait)
 	}
 	held.wait.nonces[recipient] = nonce
 }
 
 // endWait sends the deferred acks of held, if it has some and is replicated or isTimedOut is set.
-func (m *Machine) endWait(held *batch, isTimedOut bool) {
-	wait, label := held.wait, m.labels[held.tip.Label]
-	if wait == nil || label == nil || !isTimedOut && !m.isReplicated(held) {
+func (h *holderTracker) endWait(held *batch, isTimedOut bool) {
+	wait, label := held.wait, h.intake.labels[held.tip.Label]
+	if wait == nil || label == nil || !isTimedOut && !h.isReplicated(held) {
 		return
 	}
 	held.wait, held.hasWaitEnded = nil, true
@@ -112,55 +114,55 @@ func (m *Machine) endWait(held *batch, isTimedOut bool) {
 		if nonce := wait.nonces[recipient]; recipient == held.Batch.Header.Source && nonce == firstNonce && !held.isInInputSet {
 			// A close during the wait has changed the target, whose cover may be missing.
 			label.unacked = append(label.unacked, held)
-			m.sendFirstAcks(held.tip.Label)
+			h.intake.sendFirstAcks(held.tip.Label)
 		} else {
-			m.sendAck(recipient, held, nonce)
+			h.intake.sendAck(recipient, held, nonce)
 		}
 	}
 }
 
 // checkHolderWaits ends the waits that have timed out or depend only on absent peers.
-func (m *Machine) checkHolderWaits() {
-	previous := m.absentPeers
-	for peer := 1; peer <= m.env.OperatorCount(); peer++ {
-		if m.env.Uptime >= m.heldTipsTimes[peer]+heldTipsTimeout {
-			m.absentPeers.Add(peer)
+func (h *holderTracker) checkHolderWaits() {
+	previous := h.absentPeers
+	for peer := 1; peer <= h.env.OperatorCount(); peer++ {
+		if h.env.Uptime >= h.heldTipsTimes[peer]+heldTipsTimeout {
+			h.absentPeers.Add(peer)
 		}
 	}
-	if (m.env.GetPeers()&^m.absentPeers).Len()+1 < m.env.Quorum() {
-		m.outageEndTime, m.hasCaughtUp = m.env.Uptime, false
+	if (h.env.GetPeers()&^h.absentPeers).Len()+1 < h.env.Quorum() {
+		h.outageEndTime, h.hasCaughtUp = h.env.Uptime, false
 	}
-	if m.absentPeers != previous {
-		for _, wait := range slices.Concat(m.overdueWaits, m.recentWaits) {
-			m.endWait(wait.held, false)
+	if h.absentPeers != previous {
+		for _, wait := range slices.Concat(h.overdueWaits, h.recentWaits) {
+			h.endWait(wait.held, false)
 		}
 	}
-	timeout, urgentTips := m.getReplicationTimeout(), tipSet{}
-	for ; len(m.recentWaits) > 0 && m.env.Uptime >= m.recentWaits[0].startTime+timeout/urgentGossipDivisor; m.recentWaits = m.recentWaits[1:] {
+	timeout, urgentTips := h.getReplicationTimeout(), tipSet{}
+	for ; len(h.recentWaits) > 0 && h.env.Uptime >= h.recentWaits[0].startTime+timeout/urgentGossipDivisor; h.recentWaits = h.recentWaits[1:] {
 		// This operator's own batches are queued for every peer already.
-		wait := m.recentWaits[0]
-		if m.overdueWaits = append(m.overdueWaits, wait); wait.held.wait != nil && wait.held.Batch.Header.Source != m.env.Self {
+		wait := h.recentWaits[0]
+		if h.overdueWaits = append(h.overdueWaits, wait); wait.held.wait != nil && wait.held.Batch.Header.Source != h.env.Self {
 			urgentTips.extend(wait.held)
 		}
 	}
 	if len(urgentTips) > 0 {
-		m.env.Broadcast(TipGossip{Tips: urgentTips.listSorted(), IsUrgent: true})
+		h.env.Broadcast(TipGossip{Tips: urgentTips.listSorted(), IsUrgent: true})
 	}
-	for ; len(m.overdueWaits) > 0 && m.env.Uptime >= m.overdueWaits[0].startTime+timeout; m.overdueWaits = m.overdueWaits[1:] {
-		m.endWait(m.overdueWaits[0].held, true)
+	for ; len(h.overdueWaits) > 0 && h.env.Uptime >= h.overdueWaits[0].startTime+timeout; h.overdueWaits = h.overdueWaits[1:] {
+		h.endWait(h.overdueWaits[0].held, true)
 	}
 }
 
 // sendHeldTips announces the closing tips of the labels that this operator would ack now.
 // Unless isPeriodic is set, it sends only those that it has not announced before.
-func (m *Machine) sendHeldTips(isPeriodic bool) {
-	if m.isAbstaining || !isPeriodic && m.env.Uptime < m.nextHeldTipsTime {
+func (h *holderTracker) sendHeldTips(isPeriodic bool) {
+	if h.intake.isAbstaining || !isPeriodic && h.env.Uptime < h.nextHeldTipsTime {
 		return
 	}
 	var tips []roundrecord.Tip
-	for _, number := range m.listLabels() {
-		label := m.labels[number]
-		if !isPeriodic && !label.hasNewClosingTips || !m.getWindow().CanAck(number, m.env.Wall) || !m.hasCover(number) {
+	for _, number := range h.intake.listLabels() {
+		label := h.intake.labels[number]
+		if !isPeriodic && !label.hasNewClosingTips || !h.intake.getWindow().CanAck(number, h.env.Wall) || !h.intake.hasCover(number) {
 			continue
 		}
 		label.hasNewClosingTips = false
@@ -170,31 +172,31 @@ func (m *Machine) sendHeldTips(isPeriodic bool) {
 			}
 		}
 	}
-	isCatchingUp := m.isCatchingUp()
-	if isPeriodic || len(tips) > 0 || isCatchingUp != m.wasCatchingUp {
-		m.nextHeldTipsTime, m.wasCatchingUp = m.env.Uptime+minHeldTipsInterval, isCatchingUp
-		m.env.Broadcast(HeldTips{tips, isCatchingUp})
+	isCatchingUp := h.isCatchingUp()
+	if isPeriodic || len(tips) > 0 || isCatchingUp != h.wasCatchingUp {
+		h.nextHeldTipsTime, h.wasCatchingUp = h.env.Uptime+minHeldTipsInterval, isCatchingUp
+		h.env.Broadcast(HeldTips{tips, isCatchingUp})
 	}
 }
 
-func (m *Machine) handleHeldTips(sender int, message HeldTips) {
+func (h *holderTracker) handleHeldTips(sender int, message HeldTips) {
 	if len(message.Tips) > roundrecord.MaxSealTips {
 		return
 	}
 	if message.IsCatchingUp {
-		m.heldTipsTimes[sender] = m.env.Uptime - heldTipsTimeout // The next tick counts it as absent.
+		h.heldTipsTimes[sender] = h.env.Uptime - heldTipsTimeout // The next tick counts it as absent.
 	} else {
-		m.heldTipsTimes[sender] = m.env.Uptime
-		m.absentPeers.Remove(sender)
+		h.heldTipsTimes[sender] = h.env.Uptime
+		h.absentPeers.Remove(sender)
 	}
 	for _, tip := range message.Tips {
-		if !m.getWindow().CanStore(tip.Label) {
+		if !h.intake.getWindow().CanStore(tip.Label) {
 			continue
 		}
-		label := m.getOrCreateLabel(tip.Label)
+		label := h.intake.getOrCreateLabel(tip.Label)
 		label.coveredPeers.Add(sender)
-		if held := m.findHeld(tip); held != nil {
-			m.addHolder(held, sender)
+		if held := h.intake.findHeld(tip); held != nil {
+			h.addHolder(held, sender)
 		} else if holders := label.earlyHolders[tip.Hash]; !holders.Contains(sender) && label.earlyTipCounts[sender] < maxEarlyTipCount {
 			holders.Add(sender)
 			label.earlyHolders[tip.Hash] = holders
@@ -204,30 +206,30 @@ func (m *Machine) handleHeldTips(sender int, message HeldTips) {
 }
 
 // applyEarlyHolders adds the peers that announced held before it arrived.
-func (m *Machine) applyEarlyHolders(label *labelState, held *batch) {
+func (h *holderTracker) applyEarlyHolders(label *labelState, held *batch) {
 	for peer := range label.earlyHolders[held.tip.Hash].All() {
-		m.addHolder(held, peer)
+		h.addHolder(held, peer)
 		label.earlyTipCounts[peer]--
 	}
 	delete(label.earlyHolders, held.tip.Hash)
 }
 
 // addHolder records that peer holds held, and therefore its ancestors.
-func (m *Machine) addHolder(held *batch, peer int) {
+func (h *holderTracker) addHolder(held *batch, peer int) {
 	for ; held != nil && !held.holders.Contains(peer); held = held.parent {
 		held.holders.Add(peer)
-		m.reportDelivery(held)
-		m.endWait(held, false)
+		h.reportDelivery(held)
+		h.endWait(held, false)
 	}
 }
 
 // reportDelivery starts MarkDelivered once a quorum holds held.
-func (m *Machine) reportDelivery(held *batch) {
+func (h *holderTracker) reportDelivery(held *batch) {
 	holders := held.holders
-	holders.Add(m.env.Self)
+	holders.Add(h.env.Self)
 	holders.Add(held.Batch.Header.Source)
-	if !held.isDelivered && holders.Len() >= m.env.Quorum() {
+	if !held.isDelivered && holders.Len() >= h.env.Quorum() {
 		held.isDelivered = true
-		m.env.Start(MarkDelivered{held.tip})
+		h.env.Start(MarkDelivered{held.tip})
 	}
 }

@@ -101,7 +101,7 @@ func TestReceiptWaitsForNoPeerThatIsCatchingUp(t *testing.T) {
 	c.checkReceipt(1, tip, true)
 
 	c.runFor(maxCatchUpTime + heldTipsTimeout)
-	if absent := c.nodes[1].absentPeers & c.nodes[1].env.GetPeers(); absent != 0 {
+	if absent := c.nodes[1].holders.absentPeers & c.nodes[1].env.GetPeers(); absent != 0 {
 		t.Errorf("peers %b are absent after maxCatchUpTime, expected none", absent)
 	}
 }

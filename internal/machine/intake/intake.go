@@ -20,19 +20,14 @@ import (
 
 // Machine is one operator's intake state. It implements machine.Machine.
 type Machine struct {
-	env      *machine.Env
-	progress progressRecord
-	labels   map[uint64]*labelState
-	// collections holds the batches for which acks are being collected.
-	collections    map[roundrecord.Tip]*ackCollection
-	reportedWindow Window
-	unstoredAudits []*batch
-	// audits has the unfinished audits by label. interruptedAudits has the jobs of those that this process must still start.
-	audits            map[uint64]auditRecord
-	interruptedAudits map[uint64]AuditLabel
-	isAbstaining      bool
-	hasLostData       bool // The argument of SetAbstaining.
-	bodyRequestCount  int
+	env              *machine.Env
+	progress         progressRecord
+	labels           map[uint64]*labelState
+	reportedWindow   Window
+	unstoredAudits   []*batch
+	isAbstaining     bool
+	hasLostData      bool // The argument of SetAbstaining.
+	bodyRequestCount int
 
 	sealedRound uint64 // The last round that this process has sealed.
 	// inputRound is the last round whose input set is decided, and inputRoot its root.
@@ -45,36 +40,39 @@ type Machine struct {
 	agreementStartTime time.Duration
 	decidedRound       uint64
 
-	holderState
+	acks    *ackCollector
+	holders *holderTracker
+	fetcher *fetcher
+	audits  *auditLog
 
-	nextGossipTime     time.Duration
-	nextAckRequestTime time.Duration
-	nextFetchTime      time.Duration
-	congestionEndTime  time.Duration
-	// floodReplyTime is the uptime until which the batches of a flood are being sent to peers that do not flood.
-	floodReplyTime time.Duration
-	requestLimits  [fetchPriorityCount][protocol.MaxOperatorCount + 1]requestLimit
+	nextGossipTime time.Duration
 }
 
 // New returns a machine without batches.
 func New(env *machine.Env) *Machine {
-	return &Machine{env: env, labels: map[uint64]*labelState{}, collections: map[roundrecord.Tip]*ackCollection{},
-		audits: map[uint64]auditRecord{}, interruptedAudits: map[uint64]AuditLabel{}}
+	m := &Machine{
+		env: env, labels: map[uint64]*labelState{},
+		audits: &auditLog{env: env, unfinished: map[uint64]auditRecord{}, interrupted: map[uint64]AuditLabel{}},
+	}
+	m.acks = &ackCollector{intake: m, env: env, collections: map[roundrecord.Tip]*ackCollection{}}
+	m.holders = &holderTracker{intake: m, env: env}
+	m.fetcher = &fetcher{intake: m, env: env, pacer: requestPacer{env: env}}
+	return m
 }
 
 // HandleMessage implements machine.Machine.
 func (m *Machine) HandleMessage(sender int, message machine.Message) {
 	switch message := message.(type) {
 	case Ack:
-		m.handleAck(sender, message)
+		m.acks.handleAck(sender, message)
 	case AckRequest:
 		m.handleAckRequest(sender, message)
 	case TipGossip:
 		m.handleTipGossip(sender, message)
 	case HeldTips:
-		m.handleHeldTips(sender, message)
+		m.holders.handleHeldTips(sender, message)
 	case FetchRequest:
-		m.handleFetchRequest(sender, message)
+		m.fetcher.handleFetchRequest(sender, message)
 	}
 }
 
@@ -83,7 +81,7 @@ func (m *Machine) HandleResult(result machine.Result) {
 	switch result := result.(type) {
 	case BatchVerified:
 		m.storeBatch(result)
-		m.sendHeldTips(false)
+		m.holders.sendHeldTips(false)
 	case BodiesMissing:
 		m.requestBodies(result.Tips)
 	case BodyRestored:
@@ -91,34 +89,34 @@ func (m *Machine) HandleResult(result machine.Result) {
 	case InputSetSubtracted:
 		m.handleSubtraction(result)
 	case LabelAudited:
-		m.finishAudit(result.Label)
+		m.audits.finishAudit(result.Label)
 	case DuplicatesReceived:
-		m.congestionEndTime = m.env.Uptime + m.getCongestionInterval()
+		m.fetcher.pacer.reportCongestion()
 	case ReceiptRequested:
-		m.broadcastAckRequest(m.openCollection(result.Tip, result.Nonce))
+		m.acks.broadcastAckRequest(m.acks.openCollection(result.Tip, result.Nonce))
 	}
 	m.startSubtraction()
 }
 
 // Tick implements machine.Machine.
 func (m *Machine) Tick() {
-	m.repeatInterruptedAudits()
+	m.audits.repeatInterruptedAudits()
 	m.reportWindow()
 	if decidedRound := m.env.GetDecidedRound(); decidedRound != m.decidedRound || decidedRound >= m.progress.ClosedRound {
 		m.decidedRound, m.agreementStartTime = decidedRound, m.env.Uptime
 	}
 	m.startSubtraction()
-	m.checkHolderWaits()
-	m.sendHeldTips(m.env.Uptime >= m.nextGossipTime)
+	m.holders.checkHolderWaits()
+	m.holders.sendHeldTips(m.env.Uptime >= m.nextGossipTime)
 	if m.env.Uptime >= m.nextGossipTime {
 		m.gossipTips()
 		m.storeAuditRecords()
 	}
-	if m.env.Uptime >= m.nextAckRequestTime {
-		m.repeatAckRequests()
+	if m.env.Uptime >= m.acks.nextAckRequestTime {
+		m.acks.repeatAckRequests()
 	}
-	if m.env.Uptime >= m.nextFetchTime {
-		m.sendDueFetches()
+	if m.env.Uptime >= m.fetcher.nextFetchTime {
+		m.fetcher.sendDueFetches()
 	}
 }
 
@@ -149,7 +147,7 @@ func (m *Machine) storeBatch(verified BatchVerified) {
 	}
 	if verified.Sender == m.env.Self {
 		m.env.Start(SendBatches{Recipient: machine.AllPeers, Label: tip.Label, Hashes: []protocol.Hash{tip.Hash}, Frame: verified.Frame})
-		m.openCollection(tip, firstNonce)
+		m.acks.openCollection(tip, firstNonce)
 	}
 	stored := &batch{headerRecord: headerRecord{Batch: verified.Batch, StorageAccount: account, IsOnWorkers: verified.IsOnWorkers}, tip: tip}
 	if stored.isExcess() {
@@ -160,7 +158,7 @@ func (m *Machine) storeBatch(verified BatchVerified) {
 		stored.encodedIDs = verified.IDs
 	}
 	for _, held := range label.insertBatch(stored) {
-		m.applyEarlyHolders(label, held)
+		m.holders.applyEarlyHolders(label, held)
 		isParentAckable := held.parent == nil || held.parent.Endorser == m.env.Self
 		if !isParentAckable || m.isFlooding(tip.Label, header.Source) || !m.endorseBatch(label, held, m.env.Self) {
 			continue
@@ -178,7 +176,7 @@ func (m *Machine) storeBatch(verified BatchVerified) {
 		m.env.Put(machine.FormatRoundKey(lanePrefix, tip.Label), header)
 	}
 	m.sendFirstAcks(tip.Label)
-	m.continueFetch(label, stored, verified)
+	m.fetcher.continueFetch(label, stored, verified)
 }
 
 func (m *Machine) storeHeader(stored *batch) {
@@ -259,14 +257,14 @@ func (m *Machine) Forget(round uint64) {
 			m.labels[label].cover.uncounted = slices.DeleteFunc(m.labels[label].cover.uncounted, func(b *batch) bool { return b.tip.Label < round })
 		}
 		if firstUnaudited <= label && label < round {
-			m.startAudit(label)
+			m.audits.startAudit(label, m.labels[label].batches)
 			for _, stored := range m.labels[label].batches {
 				stored.encodedIDs = nil
 			}
 		}
 		if label < getFirstRetainedLabel(round) || label < round && m.labels[label].hasExcess {
 			delete(m.labels, label)
-			m.deleteLabelRecords(label)
+			m.audits.deleteLabelRecords(label)
 		}
 	}
 }

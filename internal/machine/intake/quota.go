@@ -115,7 +115,7 @@ func (m *Machine) getQuotaCount(account int, header protocol.BatchHeader) int {
 		return 0
 	case account < 0:
 		return 1
-	case isAgreeing && !m.isAwaitingClosingTips():
+	case isAgreeing && !m.fetcher.isAwaitingClosingTips():
 		doublingCount := min((m.env.Uptime-m.agreementStartTime)/quotaDoublingInterval, maxQuotaDoublings)
 		return (m.env.GetMaxFaultCount() + 1) << doublingCount
 	}

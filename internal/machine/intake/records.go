@@ -56,7 +56,7 @@ func (m *Machine) Restore(key string, value []byte) error {
 		return machine.Decode(value, &m.progress)
 	}
 	if strings.HasPrefix(key, auditPrefix) {
-		return m.restoreAudit(value)
+		return m.audits.restoreAudit(value)
 	}
 	if strings.HasPrefix(key, idsPrefix) {
 		return m.restoreIDs(key, value)
@@ -69,8 +69,8 @@ func (m *Machine) Restore(key string, value []byte) error {
 		return err
 	}
 	tip := roundrecord.NewTip(record.Batch.Header)
-	if job, isInterrupted := m.interruptedAudits[tip.Label]; isInterrupted {
-		if job.addBatch(tip.Hash, record); m.audits[tip.Label].IsLabelDeleted {
+	if job, isInterrupted := m.audits.interrupted[tip.Label]; isInterrupted {
+		if job.addBatch(tip.Hash, record); m.audits.unfinished[tip.Label].IsLabelDeleted {
 			return nil
 		}
 	}
