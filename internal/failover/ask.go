@@ -8,6 +8,7 @@ import (
 
 	"petrel.example/petrel/internal/apiclient"
 	"petrel.example/petrel/internal/fetch"
+	"petrel.example/petrel/internal/platform/retry"
 )
 
 // AskAny returns the first valid answer. It asks the next operator at once when
@@ -31,7 +32,7 @@ func AskAny[T any](ctx context.Context, roster *Roster, plan Plan, attempt Attem
 		return state.isRunning && state.startedAt.Before(retryDeadline)
 	}
 	// Thousands of overdue requests would otherwise saturate a client with their rechecks.
-	recheckInterval := hedgeRecheckInterval
+	var recheckInterval time.Duration
 	if ctx.Err() == nil {
 		g.startAttempt(&g.states[0])
 	}
@@ -77,7 +78,8 @@ func AskAny[T any](ctx context.Context, roster *Roster, plan Plan, attempt Attem
 					if plan.Credit != nil {
 						g.markSlowOperators(time.Now(), func(h *Health) { h.suspendFor(plan.HedgeDelay) })
 					}
-					minDelay, recheckInterval = recheckInterval, max(min(2*recheckInterval, plan.HedgeDelay), hedgeRecheckInterval)
+					recheckInterval = retry.GetNextDelay(recheckInterval, hedgeRecheckInterval, max(plan.HedgeDelay, hedgeRecheckInterval))
+					minDelay = recheckInterval
 					continue
 				}
 			}

@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"petrel.example/petrel/client/wire"
+	"petrel.example/petrel/internal/platform/retry"
 )
 
 const (
@@ -104,7 +105,7 @@ func (m *mirrorTransport) retryRefusals(ctx context.Context, sendRequest func() 
 	if success := *m.lastRetrySuccess.Load(); success.After(firstRefusal) {
 		firstRefusal = success
 	}
-	for delay := minRefusalDelay; getRefusal(err) != nil; delay = min(2*delay, maxRefusalDelay) {
+	for delay := minRefusalDelay; getRefusal(err) != nil; delay = retry.GetNextDelay(delay, minRefusalDelay, maxRefusalDelay) {
 		refusal, timeout := getRefusal(err), m.retryTimeout
 		if refusal.retryAfter == 0 && refusal.status != http.StatusTooManyRequests {
 			timeout = min(timeout, serverErrorTimeout)

@@ -14,6 +14,7 @@ import (
 	"petrel.example/petrel/internal/operator/api"
 	"petrel.example/petrel/internal/operator/operatordir"
 	"petrel.example/petrel/internal/platform/proxy"
+	"petrel.example/petrel/internal/platform/retry"
 	"petrel.example/petrel/protocol"
 )
 
@@ -67,13 +68,13 @@ func (o *Operator) pollHandoverStep(ctx context.Context, failureMessage string, 
 	ticker := time.NewTicker(successorPollInterval)
 	defer ticker.Stop()
 	var attemptedRound uint64
-	var retry <-chan time.Time
+	var isRetryDue <-chan time.Time
 	for delay := successorPollInterval; ; {
 		select {
 		case <-ctx.Done():
 			return
 		case <-ticker.C:
-		case <-retry:
+		case <-isRetryDue:
 			attemptedRound = 0
 		}
 		latestRound, configuration := backend{o}.GetLatestRound(), o.node.Load().loop.GetStatus().Configuration
@@ -84,10 +85,10 @@ func (o *Operator) pollHandoverStep(ctx context.Context, failureMessage string, 
 		if isDone || ctx.Err() != nil {
 			return
 		}
-		if attemptedRound, retry = latestRound, nil; err != nil {
+		if attemptedRound, isRetryDue = latestRound, nil; err != nil {
 			o.logger.Warn(failureMessage, "error", err)
-			delay = min(2*delay, maxHandoverRetryDelay)
-			retry = time.After(delay)
+			delay = retry.GetNextDelay(delay, successorPollInterval, maxHandoverRetryDelay)
+			isRetryDue = time.After(delay)
 		}
 	}
 }

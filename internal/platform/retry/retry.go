@@ -19,3 +19,8 @@ func RunUntilSuccess(ctx context.Context, minDelay, maxDelay time.Duration, oper
 
 // MarkPermanent makes RunUntilSuccess return err, which can be nil.
 func MarkPermanent(err error) error { return backoff.Permanent(err) }
+
+// GetNextDelay is the backoff of RunUntilSuccess for a caller that schedules its own attempts. previous is 0 at first.
+func GetNextDelay(previous, minDelay, maxDelay time.Duration) time.Duration {
+	return min(max(2*previous, minDelay), maxDelay)
+}

@@ -9,6 +9,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"petrel.example/petrel/internal/platform/extent"
+	"petrel.example/petrel/internal/platform/retry"
 )
 
 const (
@@ -122,7 +123,7 @@ func (a *Archive) runBacklog(rounds *backlog, failureMessage string, work func(r
 		newestRound = max(newestRound, round)
 		err := work(round)
 		rounds.finishRound(err)
-		if retryDelay = min(max(2*retryDelay, minBacklogRetryDelay), maxBacklogRetryDelay); err == nil {
+		if retryDelay = retry.GetNextDelay(retryDelay, minBacklogRetryDelay, maxBacklogRetryDelay); err == nil {
 			retryDelay = 0
 		} else {
 			warnings.Do(func() { a.logFailure(failureMessage, round, err) })

@@ -14,6 +14,7 @@ import (
 	"petrel.example/petrel/internal/peer/bulk"
 	"petrel.example/petrel/internal/platform/canonical"
 	"petrel.example/petrel/internal/platform/durable"
+	"petrel.example/petrel/internal/platform/retry"
 	"petrel.example/petrel/internal/roundrecord"
 	"petrel.example/petrel/internal/service/archive"
 	"petrel.example/petrel/protocol"
@@ -93,7 +94,7 @@ func (s *Service) runEvidenceDownloads(hasAccused bool) {
 				}
 				if err := s.adoptEvidence(peer, key); err != nil && s.ctx.Err() == nil {
 					s.config.Logger.Warn("cannot copy a peer's evidence yet", "peer", peer, "round", key.Round, "error", err)
-					backoffs[peer] = evidenceBackoff{time.Now(), min(max(2*backoff.delay, minRetryDelay), maxRetryDelay), index + 1}
+					backoffs[peer] = evidenceBackoff{time.Now(), retry.GetNextDelay(backoff.delay, minRetryDelay, maxRetryDelay), index + 1}
 					break
 				}
 			}

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"petrel.example/petrel/internal/machine"
+	"petrel.example/petrel/internal/platform/retry"
 )
 
 const (
@@ -147,7 +148,7 @@ func (q *repairQueue) finishRepair(round uint64, err error) {
 		return
 	}
 	state.isRunning, state.err, state.endedAt = false, err, time.Now()
-	state.retryDelay = min(max(2*state.retryDelay, minRetryDelay), maxRetryDelay)
+	state.retryDelay = retry.GetNextDelay(state.retryDelay, minRetryDelay, maxRetryDelay)
 }
 
 // runRepairs works through queue until Close, with at most getLimit() repairs at once.

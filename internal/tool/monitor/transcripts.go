@@ -12,6 +12,7 @@ import (
 
 	"petrel.example/petrel/client"
 	"petrel.example/petrel/client/wire"
+	"petrel.example/petrel/internal/platform/retry"
 	"petrel.example/petrel/internal/tool/audit"
 	"petrel.example/petrel/protocol"
 	"petrel.example/petrel/verify"
@@ -251,7 +252,7 @@ func (m *Monitor) recordAttempt(n *followedNetwork, a *attempt) error {
 		return nil
 	} else if a.Err != nil {
 		failure.err = fmt.Errorf("round %d is not verified: %w", a.round, a.Err)
-		failure.retryDelay = min(max(2*failure.retryDelay, m.options.PollInterval), maxRetryDelay)
+		failure.retryDelay = retry.GetNextDelay(failure.retryDelay, m.options.PollInterval, maxRetryDelay)
 		if failure.retryAt = time.Now().Add(failure.retryDelay); errors.Is(a.Err, context.DeadlineExceeded) {
 			failure.timeoutCount++
 		}
