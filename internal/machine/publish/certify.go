@@ -189,7 +189,8 @@ func (p *Publisher) SendHeadersFrom(recipient int, firstRound uint64) {
 		return
 	}
 	var headers []protocol.SignedHeader
-	for round := firstRound; round <= lastRound; round++ {
+	// An operator that has missed the end of its previous roster lacks the headers before that roster's last.
+	for round := firstRound; round <= lastRound && p.findHeader(round) != nil; round++ {
 		headers = append(headers, *p.findHeader(round))
 	}
 	p.sendHeaders(recipient, headers)

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"petrel.example/petrel/internal/machine"
+	"petrel.example/petrel/internal/machine/publish"
 	"petrel.example/petrel/internal/machine/rotation"
 	"petrel.example/petrel/protocol"
 )
@@ -122,4 +123,22 @@ func TestMembersThatMissTheEndOfTheirRosterJoinTheNext(t *testing.T) {
 	next.expectReceiptPublished(1)
 	w.expect(next.checker.lossFinders == 0, "members %09b count their data as lost", next.checker.lossFinders)
 	change.checkBoundary()
+}
+
+func TestMemberAnswersForItsPublishedRoundBeforeItHasTheLastHeaderOfItsRoster(t *testing.T) {
+	w, next, change := startRosterScenario(t)
+	change.propose(allOperators)
+	firstLabel, behind := change.waitForAdoption(2), next.getNode(1)
+	w.waitForPublication(newSet(2), firstLabel-4)
+	repair := w.partition(newSet(2))
+	next.waitForPublication(newSet(2), firstLabel-1)
+	behind.catchUpDelay, w.filterMessage = time.Minute, func(message machine.Message) bool { return message.MessageKind() != "publish/headers" }
+	repair()
+	w.waitUntil("the start of the member", time.Minute, behind.isResponsive)
+	publishedRound := behind.getPublishedRound()
+	w.expect(publishedRound < firstLabel-2, "round %d is published, expected a gap before round %d", publishedRound, firstLabel-1)
+	next.coalition.deliver(next.getNode(2), newSet(1), timeStep, publish.Status{Round: publishedRound - 1})
+	w.runFor(time.Second)
+	behind.catchUpDelay, w.filterMessage = 0, nil
+	next.waitForPublication(allOperators, w.getOpenRound())
 }

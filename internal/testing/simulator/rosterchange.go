@@ -43,7 +43,9 @@ func (w *world) newRosterChange(hosts []int, quorum int) *rosterChange {
 	}
 	for offset, n := range next.nodes {
 		m := &member{rosterChange: change, node: n, host: n, identity: maxOperatorCount + n.index}
-		if n.process = (&process{node: n, hasCrashed: true}); hosts[offset] != 0 {
+		// The coalition uses the files of a member that has not started yet.
+		n.process = &process{node: n, hasCrashed: true, linkState: newLinkState(), mixerState: newMixerState()}
+		if hosts[offset] != 0 {
 			m.host, m.identity = w.getNode(hosts[offset]), hosts[offset]
 		}
 		n.disk.isLost = true // A newcomer has no data directory yet.
