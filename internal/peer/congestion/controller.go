@@ -71,6 +71,8 @@ type Controller struct {
 	replyRate, receivedBatchRate   float64
 	receivedRate, peakReceivedRate float64
 	congestedAt                    time.Time
+	// incomingDelays has the latest samples. A queue shows in all of them, and a busy machine's late wake-up in one.
+	incomingDelays [3]time.Duration
 }
 
 // NewController returns a controller that assumes InitialCapacity, and that at most maxFaultCount peers
@@ -127,7 +129,9 @@ func (c *Controller) updateIncomingRates(measurement Measurement) {
 	c.peakReceivedRate = max(c.receivedRate, peakDecay*c.peakReceivedRate)
 	incoming := pathState{delay: findSharedValue(c, measurement, measurement.Delays, func(d Delay) time.Duration { return d.Incoming })}
 	incoming.discountSteal(c.steal.average)
-	c.rates.IncomingDelay = incoming.delay
+	copy(c.incomingDelays[1:], c.incomingDelays[:])
+	c.incomingDelays[0] = incoming.delay
+	c.rates.IncomingDelay = slices.Min(c.incomingDelays[:])
 }
 
 func (c *Controller) updateTotalRate(now time.Time, measurement Measurement, demand Demand, own pathState) {

@@ -1,6 +1,7 @@
 package link
 
 import (
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -27,6 +28,9 @@ type testLink struct {
 	reportedDelay    atomic.Int64
 	receiverDelay    atomic.Int64 // What peers 4, 5, 8 and 9 add to reportedDelay.
 
+	// meanIncomingNoise is the mean of the exponentially distributed error of the incoming delay.
+	meanIncomingNoise atomic.Int64
+
 	isRecording bool
 
 	routerMutex sync.Mutex
@@ -39,7 +43,9 @@ func runOnLink(t *testing.T, capacity float64, test func(*testLink)) {
 		l := &testLink{t: t, capacity: capacity}
 		l.Scheduler = NewScheduler(Config{Self: 1, OperatorCount: 9, Measure: func() congestion.Measurement {
 			own := l.measureDelay()
-			longer := congestion.Delay{Outgoing: own.Outgoing + time.Duration(l.receiverDelay.Load())}
+			random := rand.New(rand.NewPCG(uint64(time.Now().UnixNano()), 0))
+			own.Incoming = own.Outgoing + time.Duration(random.ExpFloat64()*float64(l.meanIncomingNoise.Load()))
+			longer := congestion.Delay{Outgoing: own.Outgoing + time.Duration(l.receiverDelay.Load()), Incoming: own.Incoming}
 			return congestion.Measurement{AcknowledgedSize: l.acknowledgedSize.Swap(0), Delays: map[int]congestion.Delay{2: own, 3: own, 6: own, 7: own, 4: longer, 5: longer, 8: longer, 9: longer},
 				Deliveries: map[int]congestion.Delivery{2: {}, 3: {}, 4: {}, 5: {}, 6: {}, 7: {}, 8: {}, 9: {}}}
 		}})

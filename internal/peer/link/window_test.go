@@ -12,7 +12,7 @@ import (
 
 // startWindowDownload requests parts through a window of maxSize without end. It returns the count of delivered bytes.
 func (l *testLink) startWindowDownload(maxSize int64) *atomic.Int64 {
-	window, deliveredSize := NewWindow(maxSize, func() time.Duration { return time.Duration(l.reportedDelay.Load()) }), new(atomic.Int64)
+	window, deliveredSize := NewWindow(maxSize, l.GetIncomingDelay), new(atomic.Int64)
 	go func() {
 		for {
 			release, err := window.Acquire(l.t.Context(), 4*PacedStreamWindow)
@@ -47,6 +47,13 @@ func TestWorkerWindowFillsAFastLinkWithAShortQueue(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestWorkerWindowGrowsDespiteNoisyReadings(t *testing.T) {
+	runOnLink(t, 2*gigabit, func(l *testLink) {
+		l.meanIncomingNoise.Store(int64(8 * time.Millisecond))
+		l.expectShare(l.startWindowDownload(WorkerWindowSize), 5*time.Second, 0.6)
+	})
 }
 
 func TestWindowUsesMostOfTheLinkWithoutALongQueue(t *testing.T) {
