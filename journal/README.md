@@ -82,6 +82,7 @@ Each file in [bugs/](bugs) records one bug: its finder, symptom, cause, fix, cos
 | [key-generation](key-generation.md) | The ceremony |
 | [key-epochs](key-epochs.md) | Rotating the encryption key, and erasing its shares |
 | [key-epoch-clients](key-epoch-clients.md) | How the TypeScript SDK and the commands follow a rotation |
+| [roster-changes](roster-changes.md) | Replacing, adding and removing operators of a running network |
 | [roster-clients](roster-clients.md) | How clients follow a roster change, and what retired keys can still sign |
 | [kernel](kernel.md), [kernel-avx2](kernel-avx2.md) | Arithmetic with AVX-512 and with AVX2 |
 | [kernel-reencoding](kernel-reencoding.md) | Encoding a shuffled point without a square root |

@@ -101,4 +101,4 @@ again in the 58th, and all 58 transcripts verified. A second lost key costs 16 m
 
 ## Not done
 
-Roster changes, and so their part of the simulation. A key amendment already names its roster, and an operator can start from one header, which a joining operator needs.
+[Roster changes](roster-changes.md) came later, with the longer simulation.

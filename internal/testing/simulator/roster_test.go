@@ -55,6 +55,22 @@ func TestRostersNeverOverlap(t *testing.T) {
 	w.expect(len(w.getNode(1).disk.shares) == 0, "the operator that has left keeps a share")
 }
 
+// All operators are down from the adoption until more rounds of the next roster are overdue than an operator seals at once.
+func TestOverdueRoundsUseTheirOwnRoster(t *testing.T) {
+	w, next, change := startRosterScenario(t)
+	change.propose(allOperators)
+	firstLabel := change.waitForAdoption(2)
+	id, lastRound := w.submitForReceipt(1), firstLabel+protocol.MinEpochRoundCount
+	w.applyToNodes(allOperators, (*node).crash)
+	w.runUntil(w.getCutoff(lastRound), nil)
+	w.applyToNodes(allOperators, (*node).start)
+	next.waitForPublication(allOperators, lastRound)
+	w.expect(w.checker.publishedIn[id] == id.Label, "the submission is in round %d, expected %d", w.checker.publishedIn[id], id.Label)
+	change.checkBoundary()
+	w.runFor(roundDuration)
+	next.expectReceiptPublished(9)
+}
+
 func TestLostStoreAfterRosterChangeAbstains(t *testing.T) {
 	w, next, change := startRosterScenario(t)
 	change.propose(allOperators)
