@@ -17,19 +17,6 @@ import (
 
 var errInvalidReceipt = errors.New("invalid receipt")
 
-// receiptLine is a receipt as submit prints it.
-type receiptLine struct {
-	*protocol.Receipt
-	PublishedRound uint64 `json:"published_round,omitempty"`
-}
-
-func appendReceiptLine(text []byte, line receiptLine) ([]byte, error) {
-	if text = line.AppendJSON(text); line.PublishedRound != 0 {
-		text = fmt.Appendf(bytes.TrimSuffix(text, []byte("}")), `,"published_round":%d}`, line.PublishedRound)
-	}
-	return text, nil
-}
-
 // receiptReport is the verdict on a file of receipts.
 type receiptReport struct {
 	ValidCount int              `json:"valid_count"`
@@ -154,16 +141,17 @@ func verifyReceipts(input inputFile, network *protocol.Network) (*receiptReport,
 // verifyReceiptText returns the verdicts on one JSON object, which starts at lineNumber.
 func verifyReceiptText(text []byte, lineNumber int, verifier protocol.Verifier) ([]receiptVerdict, error) {
 	var document receiptDocument
+	if receipt := parseReceiptLine(text); receipt != nil {
+		return (&receiptDocument{Receipt: *receipt}).verifyReceipts(verifier), nil
+	}
 	if json.Unmarshal(text, &document) != nil {
 		text = textfile.UnwrapMailedJSON(text)
 		if err := textfile.UnmarshalJSON(text, lineNumber, &document); err != nil {
 			return nil, err
 		}
 	}
-	if !bytes.Equal(text, document.AppendJSON(nil)) { // The comparison is much faster than the check.
-		if err := textfile.CheckDistinctNames(text); err != nil {
-			return []receiptVerdict{{document.SubmissionID, err}}, nil
-		}
+	if err := textfile.CheckDistinctNames(text); err != nil {
+		return []receiptVerdict{{document.SubmissionID, err}}, nil
 	}
 	return document.verifyReceipts(verifier), nil
 }
