@@ -13,3 +13,5 @@ before a range writes its proof, which runs a command such as `pkill -STOP`. Tha
 
 The first cluster showed [a larger problem](ranges-by-speed.md) in its healthy rounds. Its hosts then became so busy that a generator needed two minutes for 15 s of encryption, and we gave it back.
 The second has the same question, and one more: what do ranges by speed gain by themselves, alternately with equal ones?
+
+The second had no AVX-512, so a round took twice as long as on the reference machines. It showed two faults, and measured [a catch-up](pool-catch-up.md#on-r4). The third has the first two questions again.
