@@ -66,3 +66,10 @@ Its first whole round ran on Zen 3, without AVX-512, where intake kept the machi
 - **Self-tests beside a burst measured the burst.** The coordinator's machine looked half as fast as the others, and one pool started the round with weights of 106, 255, 255 and 255 on four equal machines. It verified in 59 s, against 29 to 38 s.
 - **The input list was background work** at all but the first shuffler, in 240 steps that each wait for eight threads. Beside a shuffle it took 16.5 s in place of 3 to 5. No stage is signed before it ends, so the schedule
   excluded that operator, and the later shuffles were repeated. The same wait had held the chain for 4 s in the second round above. The list now has the normal priority everywhere.
+
+With those two fixed (9f5c936d), a round on Zen 4 took 65.6 s with nine shuffles. It showed three more:
+
+- **A slow self-test outlived its cause.** Three pools kept weights from their first seconds, because no test counted during the burst. A test under load now counts if it is faster.
+- **Returning to the nominal weights had no margin,** and one pool did so 14 s before the cutoff. Under load, the present weights now come first.
+- **One range that gives up its weighted sum costs all ranges theirs.** The two pools that changed their weights last verified in 32 and 35 s, against 16 to 25 s. We infer that from 176 more CPU seconds, since no log says so.
+  A range now corrects its sum up to half of the round's rows, and not of its own.

@@ -22,12 +22,13 @@ var gatherBuffers = sync.Pool{New: func() any { return new([gatherSize]byte) }}
 
 // List is one range's submissions of an input set, in ID order. It keeps their chunks in memory.
 type List struct {
-	round     uint64
-	sums      *intakeSums
-	numbering partition.Rows
-	chunks    []rows
-	chunkIDs  []chunkID // Of the first chunks. One that is not from this worker's cache has none, or zero.
-	positions []rowPosition
+	roundRowCount int
+	round         uint64
+	sums          *intakeSums
+	numbering     partition.Rows
+	chunks        []rows
+	chunkIDs      []chunkID // Of the first chunks. One that is not from this worker's cache has none, or zero.
+	positions     []rowPosition
 }
 
 // rowPosition locates a submission in List.chunks.

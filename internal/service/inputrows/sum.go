@@ -142,8 +142,8 @@ func (l *List) TakeSum(ctx context.Context) (*shuffle.InputSum, error) {
 	sum.mutex.Lock()
 	defer sum.mutex.Unlock()
 	corrections := l.listCorrections(sum.summed)
-	// Summing a row costs about as much as it saves the verifier.
-	if len(corrections) > max(len(l.positions)/2, shuffle.InputSumRowCount) {
+	// Summing a row costs about as much as it saves the verifier. Without one range's sum, no range saves anything.
+	if len(corrections) > max(l.roundRowCount/2, shuffle.InputSumRowCount) {
 		return nil, errNoSum
 	}
 	if err := sum.summer.AddTerms(ctx, corrections); err != nil {

@@ -138,7 +138,7 @@ func (w *Worker) orderRows(ctx context.Context, request orderRequest) (pool.Empt
 		return pool.Empty{}, err
 	}
 	list := &List{
-		round: request.List.Round, sums: w.sums, chunkIDs: opened.chunkIDs,
+		round: request.List.Round, roundRowCount: request.RowCount, sums: w.sums, chunkIDs: opened.chunkIDs,
 		numbering: request.Weights.GetPartition(request.RowCount).GetRows(w.layout.Index),
 		positions: make([]rowPosition, len(request.Locations)/locationSize),
 	}

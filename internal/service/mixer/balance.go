@@ -49,16 +49,19 @@ func (s *workerSpeed) addUsage(sample speedSample) (load float64) {
 	return (sample.ProcessSeconds - last.ProcessSeconds) / seconds
 }
 
-// addSamples takes a self-test with rowCount rows. Beside other work of the pool, its durations show only who has more of that.
-func addSamples(workers []workerSpeed, samples []speedSample, rowCount int) {
+// addSamples takes a self-test with rowCount rows. Beside other work of the pool, that can show a worker to be fast, but not slow.
+func addSamples(workers []workerSpeed, samples []speedSample, rowCount int) (isIdle bool) {
 	load := 0.0
 	for index, sample := range samples {
 		load = max(load, workers[index].addUsage(sample))
 	}
-	for index := 0; index < len(workers) && load <= maxIdleLoad; index++ {
-		rowTimes := append(workers[index].rowTimes, float64(max(samples[index].Duration, time.Nanosecond))/float64(rowCount))
-		workers[index].rowTimes = rowTimes[max(len(rowTimes)-selfTestSampleCount, 0):]
+	for index, sample := range samples {
+		w, rowTime := &workers[index], float64(max(sample.Duration, time.Nanosecond))/float64(rowCount)
+		if load <= maxIdleLoad || rowTime < slices.Min(w.rowTimes) {
+			w.rowTimes = append(w.rowTimes[max(len(w.rowTimes)+1-selfTestSampleCount, 0):], rowTime)
+		}
 	}
+	return load <= maxIdleLoad
 }
 
 // estimateSpeeds returns a fraction of full speed for each of workers. A self-test is too short
@@ -79,8 +82,8 @@ func estimateSpeeds(workers []workerSpeed) []float64 {
 	return speeds
 }
 
-// chooseBalance keeps the nominal weights, or else the current ones, unless those that follow the speeds gain minGain.
-func chooseBalance(nominal, current pool.Weights, workers []workerSpeed) pool.Balance {
+// chooseBalance takes the first of kept over which weights that follow the speeds gain less than minGain, or else those.
+func chooseBalance(workers []workerSpeed, nominal pool.Weights, kept ...pool.Weights) pool.Balance {
 	rates := estimateSpeeds(workers)
 	for index, share := range nominal.ListShares() {
 		rates[index] *= share
@@ -95,10 +98,10 @@ func chooseBalance(nominal, current pool.Weights, workers []workerSpeed) pool.Ba
 	for index, rate := range rates {
 		ideal[index] = int(math.Ceil(rate / slices.Max(rates) * partition.MaxWeight))
 	}
-	candidates := []pool.Weights{nominal, current, pool.NewWeights(ideal)}
+	candidates := append(kept, pool.NewWeights(ideal))
 	balance := pool.Balance{MaxRowCount: protocol.MaxRoundSizeLimit}
 	balance.Weights = candidates[slices.IndexFunc(candidates, func(weights pool.Weights) bool {
-		return getDuration(weights) < minGain*getDuration(candidates[2])
+		return getDuration(weights) < minGain*getDuration(candidates[len(kept)])
 	})]
 	for index, share := range balance.Weights.ListShares() {
 		balance.MaxRowCount = min(balance.MaxRowCount, int(float64(workers[index].latest.MaxRowCount)/share))
@@ -115,9 +118,13 @@ func (m *Mixer) updateBalance(layout *pool.Layout, samples []speedSample, rowCou
 	if layout != m.layout || len(samples) == 1 {
 		return
 	}
-	addSamples(m.speeds, samples, rowCount)
-	previous := layout.PredictWeights(0)
-	balance := chooseBalance(layout.GetNominalWeights(), previous, m.speeds)
+	isIdle := addSamples(m.speeds, samples, rowCount)
+	previous, nominal := layout.PredictWeights(0), layout.GetNominalWeights()
+	kept := []pool.Weights{previous, nominal}
+	if isIdle { // A change then moves few rows.
+		slices.Reverse(kept)
+	}
+	balance := chooseBalance(m.speeds, nominal, kept...)
 	layout.SetBalance(balance)
 	notifyWorkers(m.ctx, m, balanceMethod, balance)
 	if balance.Weights != previous {
