@@ -14,7 +14,7 @@ Each file in [bugs/](bugs) records one bug: its finder, symptom, cause, fix, cos
 | [admission-capacity](admission-capacity.md) | Admitting only what the operators can mix in time and hold in memory |
 | [issuer-shares](issuer-shares.md) | Keeping a part of each round for each issuer |
 | [receipt-latency](receipt-latency.md) | The slowest times to a receipt |
-| [control-traffic](control-traffic.md) | Sending only what has changed in a round's statuses, and relaying records once |
+| [control-traffic](control-traffic.md) | Sending only what has changed in statuses and repeated messages, and relaying records once |
 | [receipts-under-failures](receipts-under-failures.md) | Receipts with four operators down, when a region returns, and after a restart of all |
 | [busy-entry](busy-entry.md) | An entry under 13,000 single requests a second |
 | [on-time-rounds](on-time-rounds.md) | Publishing every submission with a receipt before the cutoff in that round |
@@ -25,6 +25,7 @@ Each file in [bugs/](bugs) records one bug: its finder, symptom, cause, fix, cos
 | [supermajority](supermajority.md) | Quorums above two thirds, which need no waits for safety |
 | [recovery](recovery.md) | Returning with an old or empty disk |
 | [readiness](readiness.md) | When an operator counts as ready |
+| [archive-and-intake-structure](archive-and-intake-structure.md) | Dividing the archive and the intake machine by their state |
 | [operator-structure](operator-structure.md) | Splitting the operator and the link, and peer protocol 4 |
 | [round-summary](round-summary.md) | Measuring where the time of a round goes |
 | [parallel-ci](parallel-ci.md) | Running the test suites side by side |

@@ -44,7 +44,7 @@ the speed at which the sender reads. Stages, proofs, ring orders and accusations
 | Also complete confirmations only to peers that lack some | 71 | 28.9 | 0.45 | 3.21 |
 | The same, with a counter for each message kind | 58 | 20.9 | 0.43 | 2.99 |
 
-**So the goal is not met reliably.** The last change lowered the rate from 0.54 MB a second to 0.36 to 0.40. What remains follows the round's duration, and so the machine's load. In the last run, over the life of a process:
+**So those changes did not meet the goal reliably.** The last change lowered the rate from 0.54 MB a second to 0.36 to 0.40. What remains follows the round's duration, and so the machine's load. In the last run, over the life of a process:
 
 | Kind | MB |
 |---|---|
@@ -54,4 +54,35 @@ the speed at which the sender reads. Stages, proofs, ring orders and accusations
 | Records | 2.0 |
 | Heartbeats; confirmations | 1.0; 0.8 |
 
-The agreement sends each peer a quorum of closes twice a second, and every operator forwards each decision whole. Intake repeats all tips twice a second. Those are next. They carry the promise of a receipt, and were not changed.
+The agreement sends each peer a quorum of closes twice a second, and every operator forwards each decision whole. Intake repeats all tips twice a second. They carry the promise of a receipt.
+
+## Repeated messages
+
+| Option | Verdict |
+|---|---|
+| Repeating less often | Every bound that counts on a repetition within half a second would need a new derivation. Not built. |
+| Omitting what a peer has shown that it has | One rule for each of six messages, and a peer that restarts has lost it again. Not built. |
+| **The connection replaces a repeated frame by a reference** | One rule, and the machines see exactly the same messages. |
+
+The machines repeat because they cannot know what a broken connection has lost. A connection knows what it has carried, and a new one starts empty. Both ends keep its last 512 KiB of frames.
+Only whole frames match, so the objection to a compressor does not apply. A liar could have 128 kB decoded for four bytes, so references yield at most 4 MiB a second.
+
+| Operators and cores | Build | Round, s | Received, MB | With 9 operators, MB | Exponent |
+|---|---|---|---|---|---|
+| 21 on three | Without references | 19.0 | 4.4 | 0.45 | 2.69 |
+| | With them | 13.3 | 2.9 | 0.42 | 2.25 |
+| 33 on ten | With them | 16.1 | 6.2 | 0.38 | 2.15 |
+
+Each row is one run. In `TestRepeatedMessagesOfAPeerDoNotGrowWithTheRoster`, an idle peer sends 1,217 bytes a second among three operators and 1,301 among nine. Without references it sent 2,011 and 3,210.
+A receiver still decodes and handles every repetition, so this saves bytes and little CPU time.
+
+## An idle operator's CPU time
+
+Nine idle operators on three cores took 52 to 126 ms a second each with 0.4.0, and 80 to 114 ms now. Half of that is the scheduler's wake-ups, whose cost follows the host, so only profiles tell the builds apart.
+In one pair, the new build had 16,700 samples and the old 11,900:
+
+| Cause | More samples | Change |
+|---|---|---|
+| The self-test now decodes for twice 16 ms on all cores every 5 s, since [admission](admission-capacity.md) needs its result. | 1,700 | None |
+| The link meter read `/proc/stat` twenty times a second. | 700 | An idle link reads it once a second. |
+| Wake-ups and the runtime's monitor | 1,600 | None. We did not find out which timers cause them. |

@@ -35,9 +35,39 @@ The inline transport dials with the request's context. The client's dial limiter
 | Failover | 10% |
 | Scheduling and recording | 4% |
 
-A decoder without reflection is the next gain, also for wallets. It was not tried. Skipping failover would be cheaper too, but then the latency is not the one that users see.
+Skipping failover would be cheaper too, but then the latency is not the one that users see.
 
 Encrypting and signing take 71 to 99 µs a row, before the round. The results now go to a scratch file, and memory keeps 16 bytes of schedule a request.
+
+## After a stall
+
+On separate machines, generators fell 3 to 9 s behind at 12,500 requests a second, which is a third of what their cores send. **Wrong guess:** that a request was too expensive. A generator lets only so many requests
+be in progress, so it falls behind once replies take 1.3 s. It now says how long it has waited at that limit. But it then also stayed behind by itself:
+
+| Finding | Change |
+|---|---|
+| The limit on requests exceeded that on connections, so dialling and closing took 27% of the time. | Requests take two thirds of the connections. A cancelled request keeps its own while an eighth is free. |
+| An overdue request asked ten times a second whether it may hedge. In one collapse, the runtime's scans of its timer heap took 37%. | The interval doubles up to the hedge delay. A request has one timer in place of two, and never resets it. |
+| `encoding/json` took 21 µs for a receipt. | A parser of the operators' exact layout takes 2.6 µs. Any other text still goes to that package. |
+
+One core sent 4,000 a second for 7 s to a stub of nine operators that answer in 0.23 s. The runs alternated, and old is commit 10628c35. The changes were measured only together.
+
+| | Old | New |
+|---|---|---|
+| CPU time a request, µs | 140, 120, 127 | 107, 118, 116 |
+| The same when the stub stalls for 3 s | 258, 268, 254 | 185, 185, 198 |
+| Median latency in the last second, 2 s after the stall, s | 3.6, 3.7, 2.9 | 1.3, 1.0, 1.5 |
+
+Dialling remains a fifth of the time after a stall, because the client moves its load to other operators.
+
+The entry was profiled too, and not changed. HTTP took a fifth of a worker's time, or about 70 µs a request, of which our own handlers are less than half. That is 0.8 of 8 cores at 11,000 a second. The rest was arithmetic and page faults.
+
+## Lookups
+
+A lookup with its proof costs a generator 82 µs, a worker about 100 µs and the coordinator about 35 µs, at 3,000 a second in a round of 5,600. So 30,000 a second take 0.3 cores on each of eight generators, and
+half a core on a busy coordinator. Caching the index's upper tiers there would save about 0.2 cores, and was not built.
+
+Lookups had proofs from a real round only from the second loaded round on, and the report mixed a round's time with the rest. A generator now samples the inputs of an earlier round, and reports the proofs during a round separately.
 
 ## Checking
 
