@@ -3,7 +3,6 @@ package admission
 import (
 	"context"
 	"fmt"
-	"slices"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -166,7 +165,7 @@ func (s *Service) waitForParcelAcks(ctx context.Context, request acksRequest) (a
 func (s *Service) submitForwarded(ctx context.Context, request forwardedRequest) ([]wire.SubmitResult, error) {
 	filter := s.config.GetFilter()
 	if filter == nil {
-		return slices.Repeat([]wire.SubmitResult{{Problem: problemRecovering}}, len(request.Submissions)), nil
+		return repeatProblem(problemRecovering, len(request.Submissions)), nil
 	}
 	ctx, cancel := context.WithTimeoutCause(context.WithValue(ctx, forwardedClientKey{}, request.ClientKey), request.Timeout, errReplyTimeout)
 	defer cancel()

@@ -117,7 +117,7 @@ func (s *Service) waitForDeferredAcks(waiting []*candidate, timeoutTime time.Tim
 	if time.Since(timeoutTime) > maxTimeoutLag {
 		return
 	}
-	deadline := timeoutTime.Add(maxExtension)
+	deadline := timeoutTime.Add(s.stalls.limitExtension(maxExtension))
 	for _, c := range waiting {
 		if deliveryTime := c.entry.batch.deliveryTime.Load(); deliveryTime != nil {
 			select {

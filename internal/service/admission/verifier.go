@@ -48,6 +48,7 @@ type verifier struct {
 	window   atomic.Pointer[intake.Window]
 	refusals refusalCache
 	passes   passSchedule
+	stalls   stallMeter
 	// maxStoringPassCount is the argument of newStoragePipeline.
 	maxStoringPassCount int
 
@@ -88,6 +89,7 @@ func (v *verifier) getStopSignal() <-chan struct{} { return v.stopSignals[rand.N
 // runLoadMonitor watches the queues, also while no request arrives and while a pass takes long.
 func (v *verifier) runLoadMonitor(checkMore func()) {
 	for ticks := time.Tick(loadCheckInterval); v.ctx.Err() == nil; <-ticks {
+		v.stalls.addTick(time.Now())
 		v.passes.sampleRate(loadCheckInterval)
 		v.refuseOverdueRequests()
 		checkMore()

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sync"
 	"testing"
+	"time"
 
 	"petrel.example/petrel/client/wire"
 	"petrel.example/petrel/internal/crypto/cryptotest"
@@ -319,5 +320,22 @@ func TestCopiesOnSeveralWorkersAreNoCoverAndShareTheirBody(t *testing.T) {
 	c.startPool(disks[1])
 	for _, batch := range batches {
 		c.requireBody(batch)
+	}
+}
+
+// A call within a pool returns only with its handler, also after its context has ended.
+func TestWorkerAnswersACopyWhileItsCoordinatorHangs(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3)
+	p, submissions := c.startPool(c.openDisks(1)...), c.network.GenerateSubmissions(1, 1)
+	c.submitToWorker(p.workers[0], submissions...)
+	hang, endHang := context.WithTimeout(t.Context(), time.Minute)
+	defer endHang()
+	forwardMethod.Handle(p.coordinator.Mux, func(context.Context, forwardedRequest) ([]wire.SubmitResult, error) {
+		<-hang.Done()
+		return nil, hang.Err()
+	})
+	if counts, _ := c.submitToWorker(p.workers[0], submissions...); counts[wire.CodeOverloaded] != 1 || hang.Err() != nil {
+		t.Errorf("results %v, expected a refusal for the timeout while the handler hangs", counts)
 	}
 }

@@ -38,7 +38,7 @@ func (w *Worker) Submit(ctx context.Context, submissions [][]byte) []wire.Submit
 	w.batchCandidates(ctx, unverified, false)
 
 	// The coordinator answers by the deadline, unless acks are due or it has stopped.
-	replyCtx, cancelReply := context.WithDeadline(context.WithoutCancel(ctx), deadline.Add(maxReplyExtension))
+	replyCtx, cancelReply := context.WithDeadline(context.WithoutCancel(ctx), deadline.Add(w.stalls.limitExtension(maxReplyExtension)))
 	defer cancelReply()
 	results := make([]wire.SubmitResult, len(candidates))
 	w.forwardCandidates(replyCtx, deadline, candidates, results)
@@ -81,12 +81,28 @@ func (w *Worker) forwardCandidates(ctx context.Context, deadline time.Time, cand
 	if len(indexes) == 0 {
 		return
 	}
-	forwarded, err := forwardMethod.Call(ctx, w.layout.Coordinator, forwardedRequest{w.identifyClient(ctx), submissions, time.Until(deadline)})
-	for position, i := range indexes {
-		if results[i].Problem = ProblemNoLayout; err == nil {
-			results[i] = forwarded[position]
+	// The call outlasts ctx if the coordinator is slow or paused.
+	request, responses := forwardedRequest{w.identifyClient(ctx), submissions, time.Until(deadline)}, make(chan []wire.SubmitResult, 1)
+	go func() {
+		forwarded, err := forwardMethod.Call(ctx, w.layout.Coordinator, request)
+		if err != nil {
+			forwarded = repeatProblem(ProblemNoLayout, len(indexes))
 		}
+		responses <- forwarded
+	}()
+	var forwarded []wire.SubmitResult
+	select {
+	case forwarded = <-responses:
+	case <-ctx.Done():
+		forwarded = repeatProblem(problemTimeout, len(indexes))
 	}
+	for position, i := range indexes {
+		results[i] = forwarded[position]
+	}
+}
+
+func repeatProblem(problem *wire.Problem, count int) []wire.SubmitResult {
+	return slices.Repeat([]wire.SubmitResult{{Problem: problem}}, count)
 }
 
 // screenCandidates leaves to the coordinator each candidate that is not the usual case.
