@@ -35,7 +35,7 @@ SHARD := 1/1
 # SAMPLE=-short runs a seeded sample of the clusters in internal/testing, and of the simulation.
 SAMPLE :=
 # The most shards for each cluster package, with the slowest first. Any other package has one.
-CLUSTER_SHARDS := ./internal/testing/faulttest:8 ./internal/testing/byzantinetest:3 ./internal/testing/opstest:4 ./internal/testing/workertest:2 ./cmd/petrel
+CLUSTER_SHARDS := ./internal/testing/faulttest:8 ./internal/testing/byzantinetest:3 ./internal/testing/opstest:4 ./internal/testing/workertest:3 ./cmd/petrel
 SHARDED_PACKAGES := $(foreach entry,$(CLUSTER_SHARDS),$(firstword $(subst :, ,$(entry))))
 CLUSTER_SUITES = $(addprefix test-clusters$(COMMA)CLUSTER_PACKAGES=,$(CLUSTER_SHARDS) $(filter-out $(SHARDED_PACKAGES),$(CLUSTER_PACKAGES)))
 SIMULATION_SUITES = $(SIMULATION_PACKAGES:%=--idle test-simulation,SIMULATION_PACKAGES=%:4)
