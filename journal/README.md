@@ -39,6 +39,7 @@ Each file in [bugs/](bugs) records one bug: its finder, symptom, cause, fix, cos
 |---|---|
 | [pool-intake](pool-intake.md) | Submissions, batches and the input list on a pool's workers |
 | [pool-bursts](pool-bursts.md) | What delayed receipts on a pool's workers |
+| [next-limits](next-limits.md) | Two full labels, an outage, unequal pools, shared uplinks, distance and a flood, on real processes |
 | [worker-loss](worker-loss.md) | Seven faults of a worker in every phase, their cost in a large round, and random faults |
 | [pool-full-size](pool-full-size.md) | 6,000,000 rows on 36 machines, and where the time goes |
 | [ranges-by-speed](ranges-by-speed.md) | Giving a slow worker fewer rows |

@@ -75,6 +75,19 @@ isolated rounds, and a p99 of 9.6 s for refusals while a compiler shared the gen
 **The goal of 0.85 is missed if an isolated round counts from its cutoff.** It has verified its submissions, computed its pads and summed its rows by then. Under overload the three threads are saturated,
 and those steps are about a third of a profile, so no schedule can hide them.
 
+**On one quiet core the ratio is 0.54,** on c4c70404. Five operators got 2,600 a second, which is 3.1 times what they published: 826 rows a second, against 1,529 and 1,548 in isolated rounds of 13,000.
+The first of those had only four shuffles. All 206,589 receipts were published, the slowest round took 70 s, and the peak memory was 603 MiB. Refusals took 0.04 s in the median, but 2.7 s at p99.
+So other programs had not caused the miss. An isolated round keeps one core busy throughout, and the ratio is then the part of the CPU time that follows the cutoff. One operator's profile under overload has:
+
+| Work that an isolated round does before its cutoff, or not at all | CPU time |
+|---|---|
+| Verifying submissions, the weighted sum, and pads | 23% |
+| The API, with its refusals | 5% |
+| Self-tests, which run during a backlog | 3% |
+| Measuring the link, and sampling the round | 4% |
+
+Without the last three rows the ratio would be about 0.61, so we changed nothing. The first row alone keeps it below 0.77 on saturated cores.
+
 Separate machines do wait during the cascade. So an operator now computes the pads of a waiting round once the running one has its first stage, if they fit the memory. By calculation that saves the next first
 shuffler a tenth of a round's CPU time. The memory limit above leaves no room for them, and the gain is not measured.
 

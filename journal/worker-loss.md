@@ -114,5 +114,26 @@ process that keeps restarting shows no leak.
 | The undamaged coordinator | 204 | 246 | 319 | 349 |
 | Its undamaged worker | 190 | 284 | 291 | 276 |
 
-The coordinator's last quarter exceeds its first half by 42%, and the test allows 25%. We took no heap profile, so a leak for each layout is not told apart from caches and memtables that are still filling.
-The next step is the full two hours, with the coordinator's heap profile in each quarter.
+The coordinator's last quarter exceeds its first half by 42%, and the test allows 25%.
+
+**That was no leak.** The test now saves a heap profile each minute. Without cgo, Pebble keeps its memtables and its cache in the Go heap, and they grow as they fill: 15, 31 and 47 MB after 3, 7 and 11 minutes.
+The collector lets a small heap have several times its size in garbage. So the coordinator needs about 10 minutes to reach 350 MiB, and a run of 14 minutes compared its warm-up with the rest.
+
+### Rounds with two ranges
+
+Every eleventh label now has 25,600 submissions. Transcripts are pruned after five minutes, so that they fit the small disks. A snapshot pauses its process, and now counts as a fault.
+
+A first attempt, on 90f9e6f1, sent 23,000 single requests in 19 s. That saturated the four cores, so that a healthy operator took 3.04 s to reply, and we stopped it after four minutes.
+The checker now sends a large label at the same 150 requests a second, with up to ten submissions in each.
+
+### A reply of 3.15 s
+
+The two-hour run below had this reply after 35 minutes, from a worker of an operator without a fault. It came at the cutoff of a large round with two other operators damaged, when the acks took 2 s.
+The submission was a copy, which a worker forwards to its coordinator. No SYN had been dropped, and other replies of that moment used the extension to 2.8 s. We found two defects, and cannot tell how much each added:
+
+| Defect | Evidence | Fix |
+|---|---|---|
+| A worker waited for a forwarded request beyond its own deadline. A call returns only with its handler, and the coordinator's timeout starts on arrival. | `TestWorkerAnswersACopyWhileItsCoordinatorHangs` hung. | The worker stops waiting. |
+| The extension leaves 0.2 s, and a worker's collections stopped it for up to 0.35 s. They probably wait for mixing threads, which get no core at their low priority. | `go_gc_duration_seconds` of the undamaged worker: 5 ms in the median, and 0.26 s at most by then | The extension shrinks by the longest recent stall. |
+
+On cores without stalls of over 50 ms, nothing changes. A fixed shorter extension would have brought back [the refusals on slow links](bugs/holder-wait-refuses-slow-links.md).
