@@ -15,3 +15,5 @@ The first cluster showed [a larger problem](ranges-by-speed.md) in its healthy r
 The second has the same question, and one more: what do ranges by speed gain by themselves, alternately with equal ones?
 
 The second had no AVX-512, so a round took twice as long as on the reference machines. It showed two faults, and measured [a catch-up](pool-catch-up.md#on-r4). The third has the first two questions again.
+
+Eleven more machines run the cases for R1 beside it, alternately with release 0.4.0.
