@@ -35,8 +35,8 @@ type balancer struct {
 	requestCount atomic.Uint64
 }
 
-// NewTransport returns a client transport that sends each operator's submissions and lookups to its entries in turn,
-// over plain HTTP.
+// NewTransport returns a client transport that sends each operator's submissions, lookups and downloads of
+// lists to its entries in turn, over plain HTTP.
 func (e Entries) NewTransport(network *protocol.Network) http.RoundTripper {
 	b := &balancer{inlineTransport: newInlineTransport(descriptors.GetLimit()), workers: map[string][]string{}}
 	for _, operator := range network.Operators {
@@ -48,11 +48,15 @@ func (e Entries) NewTransport(network *protocol.Network) http.RoundTripper {
 }
 
 func (b *balancer) RoundTrip(request *http.Request) (*http.Response, error) {
-	workers, pathStart := b.workers[request.URL.Host], strings.Index(request.URL.Path, "/v1/submissions")
+	workers, path := b.workers[request.URL.Host], request.URL.Path
+	pathStart := strings.Index(path, "/v1/submissions")
+	if strings.HasSuffix(path, "/inputs") || strings.HasSuffix(path, "/outputs") {
+		pathStart = strings.LastIndex(path, "/v1/rounds/")
+	}
 	if len(workers) > 0 && pathStart >= 0 {
 		request = request.WithContext(request.Context())
 		request.Host = workers[b.requestCount.Add(1)%uint64(len(workers))]
-		request.URL = &url.URL{Scheme: "http", Host: request.Host, Path: request.URL.Path[pathStart:]}
+		request.URL = &url.URL{Scheme: "http", Host: request.Host, Path: path[pathStart:], RawQuery: request.URL.RawQuery}
 	}
 	return b.inlineTransport.RoundTrip(request)
 }
