@@ -150,7 +150,7 @@ func (c Checkpoint) getLastConsumedRound(networkID protocol.Hash) uint64 {
 // isCurrent reports whether no other process has consumed a round or closed a network since c, which can have the
 // header of Options.After. The sequence alone does not show that, because a restored store counts it a second time.
 func (c Checkpoint) isCurrent(stored Checkpoint) bool {
-	return stored.Sequence == c.Sequence &&
+	return stored.Sequence == c.Sequence && maps.Equal(stored.Closed, c.Closed) &&
 		(stored.Header == nil || c.Header != nil && stored.Header.HeaderHash == c.Header.HeaderHash)
 }
 

@@ -2,11 +2,13 @@ package payout_test
 
 import (
 	"context"
+	"io"
 	"path/filepath"
 	"testing"
 
 	"petrel.example/petrel/client/payout"
 	"petrel.example/petrel/internal/crypto/cryptotest"
+	"petrel.example/petrel/protocol"
 )
 
 func TestRolledBackStore(t *testing.T) {
@@ -18,6 +20,7 @@ func TestRolledBackStore(t *testing.T) {
 		"OtherBranch":     testRollbackToOtherBranch,
 		"LongerBranch":    testRollbackToLongerBranch,
 		"OtherStart":      testRollbackToOtherStart,
+		"Abandonment":     testRollbackToAbandonment,
 	})
 }
 
@@ -91,11 +94,11 @@ func testLostAbandonment(t *testing.T, l *testLedger) {
 	l.expectEntries(1, 0, 0)
 }
 
-// interceptSecondCommit returns a store that calls change before its second commit.
-func (l *testLedger) interceptSecondCommit(change func()) payout.Store {
+// interceptCommit returns a store that calls change before the commit with the given number, counted from 1.
+func (l *testLedger) interceptCommit(number int, change func()) payout.Store {
 	commitCount := 0
 	return interceptedStore{statelessStore{l}, func(commit func() error) error {
-		if commitCount++; commitCount == 2 {
+		if commitCount++; commitCount == number {
 			change()
 		}
 		return commit()
@@ -110,7 +113,7 @@ func testRollbackToOtherBranch(t *testing.T, l *testLedger) {
 	l.cluster.PublishRound()
 	l.cluster.AddSubmissions(submissions)
 	l.cluster.PublishRound()
-	err := l.catchUp(l.interceptSecondCommit(func() {
+	err := l.catchUp(l.interceptCommit(2, func() {
 		restoreBackup()
 		fork := l.cluster.Fork(1, 2, 3)
 		fork.AddSubmissions(submissions)
@@ -141,9 +144,26 @@ func testRollbackToOtherStart(t *testing.T, l *testLedger) {
 	restoreBackup, first := l.createBackup(), l.cluster.PublishRound().Header
 	l.cluster.AddSubmissions(l.cluster.GenerateSubmissions(2, 1))
 	l.cluster.PublishRound()
-	expectError(t, l.catchUp(l.interceptSecondCommit(func() {
+	expectError(t, l.catchUp(l.interceptCommit(2, func() {
 		restoreBackup()
 		expectError(t, l.catchUp(statelessStore{l}, payout.Options{AllowUnchargedInputs: true, After: &first}), nil)
 	}), payout.Options{AllowUnchargedInputs: true}), nil)
 	l.expectEntries(0, 1, 0)
+}
+
+// After a restore, a worker with Options.After and an abandonment reach the first worker's sequence and round.
+func testRollbackToAbandonment(t *testing.T, l *testLedger) {
+	submissions, options := l.chargeSubmissions(l.cluster, 2, 1), payout.Options{AllowUnchargedInputs: true}
+	restoreBackup, first := l.createBackup(), l.cluster.PublishRound().Header
+	l.cluster.PublishRound()
+	l.cluster.AddSubmissions(submissions)
+	l.cluster.PublishRound()
+	err := l.catchUp(l.interceptCommit(3, func() {
+		restoreBackup()
+		second := payout.Options{After: &first, OnSettlement: func(protocol.Header, uint64) error { return io.EOF }}
+		expectError(t, l.catchUp(statelessStore{l}, second), io.EOF)
+		expectError(t, payout.Abandon(t.Context(), statelessStore{l}, l.cluster.ID), nil)
+	}), options)
+	l.expectEntries(1, 0, 1)
+	expectError(t, err, payout.ErrAbandoned)
 }

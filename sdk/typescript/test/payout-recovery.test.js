@@ -82,6 +82,26 @@ const ledgerTests = {
     assert.equal(await countRows(database, "entries"), 1);
   },
 
+  async "a worker notices a restored database with its sequence and an abandonment"({ net, database, ...ledger }) {
+    const charge = await ledger.chargeWithdrawal("a", 2);
+    const restoreBackup = await createBackup(database);
+    const after = await net.publishRound();
+    await net.publishRound();
+    await charge.submit();
+    await net.publishRound();
+    const target = createStatelessStore(database);
+    async function abandonRestoredStore() {
+      await restoreBackup();
+      await ledger.runWorker(1, { target, after });
+      await abandonNetwork(target, net.network.network_id);
+    }
+    let commitCount = 0;
+    const intercept = (commit) => (++commitCount === 3 ? abandonRestoredStore().then(commit) : commit());
+    const error = await ledger.runWorker(3, { target, intercept, allowUnchargedInputs: true }).catch((error) => error);
+    await ledger.expectEntries([], ["a"]);
+    assert.equal(error?.code, "abandoned");
+  },
+
   async "a store and a file remember a lost round and a lost abandonment"({ t, net, database, store, ...ledger }) {
     const directory = await createTemporaryDirectory(t);
     const guardStore = (inner, name) => guardAgainstRollback(inner, new CheckpointFile(join(directory, name)));

@@ -58,8 +58,12 @@ export interface Closure {
  * header of the option `after`. The sequence alone does not show that, because a restored store counts it a second time.
  */
 export function isCheckpointCurrent(checkpoint: Checkpoint, stored: Checkpoint | undefined): boolean {
-  const { sequence, header } = restoreCheckpoint(stored);
-  return sequence === checkpoint.sequence && (!header || header.header_hash === checkpoint.header?.header_hash);
+  const { sequence, header, closed = {} } = restoreCheckpoint(stored);
+  return (
+    sequence === checkpoint.sequence &&
+    Object.keys(closed).every((networkId) => checkpoint.closed?.[networkId]) &&
+    (!header || header.header_hash === checkpoint.header?.header_hash)
+  );
 }
 
 /** Returns `stored` after checking its version, or else the checkpoint before the first commit. */
