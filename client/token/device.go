@@ -36,9 +36,12 @@ type Device struct {
 	// OnReceipt and OnRetry, if set, report progress. They are called concurrently.
 	OnReceipt func(*protocol.Receipt)
 	OnRetry   func(error)
+
+	tokenLocks sync.Map // For each token that a call is spending, a channel that is closed at its end.
 }
 
 // Storage keeps the last attempt of each token across restarts. Its loss delays a withdrawal, but loses no coins.
+// Only one Device may use an account's entries at a time.
 type Storage interface {
 	// LoadAttempt returns the zero value for a key that was never saved.
 	LoadAttempt(ctx context.Context, key string) (Attempt, error)
@@ -63,7 +66,8 @@ type Publication struct {
 // The first token goes to the first of recipients, and so on. Each recipient should be a fresh address.
 //
 // After any error, a call with the same seed, name, amount and recipients resumes the withdrawal, also on another
-// device. Any other values make a new withdrawal. A token is never refunded: it is encrypted again after each expiry.
+// device. A new withdrawal needs a new name, because equal names, recipients and denominations make the same token.
+// A token is never refunded: it is encrypted again after each expiry.
 func (d *Device) Withdraw(
 	ctx context.Context,
 	name string,

@@ -46,6 +46,8 @@ type Purchase struct {
 type Attempt struct {
 	NetworkID  protocol.Hash     `json:"network_id"`
 	Submission protocol.HexBytes `json:"submission"`
+	// IsPublished is only for Storage. It says that the back end has once reported the token's publication.
+	IsPublished bool `json:"is_published,omitempty"`
 }
 
 // Response answers a Request.

@@ -27,14 +27,22 @@ var (
 // spendToken returns the round that has published the token.
 func (d *Device) spendToken(ctx context.Context, purchased PurchasedToken) (round uint64, err error) {
 	key := purchased.Blinded.String()
+	unlockToken, err := d.lockToken(ctx, key)
+	if err != nil {
+		return 0, err
+	}
+	defer unlockToken()
 	attempt, err := d.Storage.LoadAttempt(ctx, key)
 	if err != nil {
 		return 0, err
 	}
 	for isDelivered := false; ; {
 		outcome, err := d.CallBackend(ctx, Request{Operation: OperationOutcome, Blinded: purchased.Blinded})
-		if err != nil || outcome.Status == wire.StatusPublished {
-			return outcome.Round, err
+		if err != nil {
+			return 0, err
+		} else if outcome.Status == wire.StatusPublished {
+			attempt.IsPublished = true
+			return outcome.Round, d.Storage.SaveAttempt(ctx, key, attempt)
 		}
 		// A pending submission can also be that of a lost device.
 		if outcome.Status != wire.StatusPending {
@@ -63,11 +71,32 @@ func (d *Device) spendToken(ctx context.Context, purchased PurchasedToken) (roun
 	}
 }
 
+// lockToken waits for any other call with the same key. Each would make its own ciphertext, and a back end that signs
+// both recognizes the repeated output.
+func (d *Device) lockToken(ctx context.Context, key string) (unlockToken func(), err error) {
+	for unlocked := make(chan struct{}); ; {
+		holder, isHeld := d.tokenLocks.LoadOrStore(key, unlocked)
+		if !isHeld {
+			return func() {
+				d.tokenLocks.Delete(key)
+				close(unlocked)
+			}, nil
+		}
+		select {
+		case <-holder.(chan struct{}):
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+	}
+}
+
 // isReplaceable reports whether attempt can no longer be published. The back end has seen it and could have submitted
 // it, whatever its status says. So only the operators' proof counts, unless the device's network file no longer leads
 // to them.
 func (d *Device) isReplaceable(ctx context.Context, attempt Attempt, status wire.SubmissionStatus) (bool, error) {
-	if attempt.Submission == nil || d.AllowSecondPublication && status == wire.StatusExpired {
+	if attempt.IsPublished && !d.AllowSecondPublication {
+		return false, fmt.Errorf("%w: the back end has reported its publication before", ErrUnpaidOutput)
+	} else if attempt.Submission == nil || d.AllowSecondPublication && status == wire.StatusExpired {
 		return true, nil
 	}
 	network, submission, err := d.parseAttempt(ctx, attempt)
@@ -105,7 +134,7 @@ func (d *Device) startAttempt(ctx context.Context, key string, t Token) (Attempt
 	if err != nil {
 		return Attempt{}, err
 	}
-	attempt := Attempt{network.Network().ID, submissions[0][:]}
+	attempt := Attempt{NetworkID: network.Network().ID, Submission: submissions[0][:]}
 	return attempt, d.Storage.SaveAttempt(ctx, key, attempt)
 }
 
@@ -119,7 +148,7 @@ func (d *Device) deliverAttempt(ctx context.Context, blinded protocol.Hash, atte
 		d.reportRetry(ctx, fmt.Errorf("the back end refuses its signature: %q", response.Refusal))
 		return false, nil
 	}
-	network, signed, err := d.parseAttempt(ctx, Attempt{attempt.NetworkID, response.Submission})
+	network, signed, err := d.parseAttempt(ctx, Attempt{NetworkID: attempt.NetworkID, Submission: response.Submission})
 	if err != nil {
 		return false, err
 	} else if unsigned, err := protocol.ParseSubmission(attempt.Submission); err != nil {

@@ -14,11 +14,21 @@ import (
 
 // Up to release 0.4.0, this program kept its tokens in the table "records". They are the tokens of epoch 0.
 
+// createMigrationTrigger stops a process of release 0.4.0 that is still running, and no longer finds the spent tokens.
+const createMigrationTrigger = `CREATE TRIGGER IF NOT EXISTS migrated_tokens BEFORE INSERT ON records
+	WHEN new.key GLOB 'token/*' OR new.key GLOB 'spent-token/*'
+	BEGIN SELECT RAISE(ABORT, 'the tokens are migrated, so this ledger needs a later release'); END`
+
 // migrateLedger moves the purchases and the spent tokens to the tables of sqlstore.TokenStore.
 func migrateLedger(tx *transaction, keys *token.PrivateKeys) error {
 	var publicKeys json.RawMessage
 	hasKeys := tx.readValue("issuing-token-keys", &publicKeys) || tx.readValue("token-keys", &publicKeys)
 	tx.writeValue("token-keys", struct{}{}) // Release 0.4.0 now refuses the ledger, in which it would pay tokens twice.
+	execute := func(statement string, arguments ...any) {
+		_, err := tx.Exec(statement, arguments...)
+		tx.err = cmp.Or(tx.err, err)
+	}
+	execute(createMigrationTrigger)
 	purchaseKeys := tx.listKeys("token/")
 	if len(purchaseKeys) == 0 {
 		return nil
@@ -30,10 +40,6 @@ func migrateLedger(tx *transaction, keys *token.PrivateKeys) error {
 	}
 	if !isFound {
 		return fmt.Errorf("-token-keys: %w: epoch 0", sqlstore.ErrMissingTokenKeys)
-	}
-	execute := func(statement string, arguments ...any) {
-		_, err := tx.Exec(statement, arguments...)
-		tx.err = cmp.Or(tx.err, err)
 	}
 	for _, key := range purchaseKeys {
 		var purchase struct {

@@ -86,9 +86,12 @@ func openTokenStore(ctx context.Context, db *database) (*sqlstore.TokenStore, er
 	if err != nil {
 		return nil, err
 	}
-	tokens, err := sqlstore.OpenTokenStore(ctx, db.Outbox, keys)
-	if err != nil {
+	// The first call creates the tables. Until the migration, it cannot tell that the charges of release 0.4.0 have tokens.
+	if _, err := sqlstore.OpenTokenStore(ctx, db.Outbox, keys); err != nil &&
+		!errors.Is(err, sqlstore.ErrUnfinishedWithdrawals) {
+		return nil, err
+	} else if err := db.updateRecords(ctx, func(tx *transaction) error { return migrateLedger(tx, keys) }); err != nil {
 		return nil, err
 	}
-	return tokens, db.updateRecords(ctx, func(tx *transaction) error { return migrateLedger(tx, keys) })
+	return sqlstore.OpenTokenStore(ctx, db.Outbox, keys)
 }

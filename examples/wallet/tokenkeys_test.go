@@ -43,6 +43,13 @@ func testTokensOfRelease040(t *testing.T, executable string) {
 	w.startProcess(t, "withdraw -data device -id 2 -to dave -amount 10"+flags).WaitForOutput("published in round 1")
 	w.expectCounters(t, "balance/", map[string]int{"balance/carol": 100, "balance/dave": 10})
 	w.startProcess(t, "retire -data ledger -token-keys keys/private.json -epoch 0").WaitForExit(0)
+
+	// These are the writes of a worker and a back end of release 0.4.0 that have run since before the migration.
+	ledger := openTestDatabase(t, filepath.Join(w.directory, "ledger"))
+	for _, key := range []string{"spent-token/00", "token/00"} {
+		_, err := ledger.connections.Exec("INSERT OR REPLACE INTO records VALUES ($1, '1')", key)
+		expectErrorText(t, err, "the tokens are migrated")
+	}
 }
 
 func testRotationAndRetirement(t *testing.T, executable string) {

@@ -81,7 +81,8 @@ func (b *bench) recordTokenSales(ctx context.Context) error {
 	outbox, err := sqlstore.OpenOutbox(ctx, db, sqlstore.PostgreSQL)
 	if err = errors.Join(keysErr, err); err != nil {
 		return err
-	} else if _, err := sqlstore.OpenTokenStore(ctx, outbox, keys); err != nil {
+	} else if _, err := sqlstore.OpenTokenStore(ctx, outbox, keys); err != nil &&
+		!errors.Is(err, sqlstore.ErrUnfinishedWithdrawals) { // The charges precede the sales here. The tables now exist.
 		return err
 	}
 	// Sorted rows load faster, and leave the index's pages fuller than a wallet's, so that more insertions split one.

@@ -22,7 +22,17 @@ var (
 	ErrEpochRetired = errors.New("the epoch of the token keys is retired")
 	// ErrTokensOutstanding is the refusal of RetireEpoch.
 	ErrTokensOutstanding = errors.New("the epoch has unspent tokens")
+	// ErrUnfinishedWithdrawals refuses a store with withdrawals of one denomination, which WrapPayFunc would drop.
+	ErrUnfinishedWithdrawals = errors.New(
+		"the store has withdrawals without tokens; stop charging, and first let the earlier worker pay or refund them all",
+	)
 )
+
+// findUnfinishedWithdrawals relies on the order of events: no token has a charge before the first sale.
+const findUnfinishedWithdrawals = `SELECT CASE WHEN EXISTS (SELECT 1 FROM petrel_token_epochs) THEN 0
+	WHEN EXISTS (SELECT 1 FROM petrel_charges WHERE status = 'pending' OR (network_id, round) IN
+		(SELECT network_id, round FROM petrel_outbox UNION SELECT network_id, round FROM petrel_outbox_ranges))
+	THEN 1 ELSE 0 END AS is_found`
 
 // totalShardCount is the number of rows over which an epoch's totals are spread, so that transactions seldom wait for
 // one.
@@ -54,7 +64,7 @@ type TokenStore struct {
 }
 
 // OpenTokenStore creates the tables of the tokens, unless they exist. It fails with ErrMissingTokenKeys for the wrong
-// keys.
+// keys, and before the first sale with ErrUnfinishedWithdrawals.
 func OpenTokenStore(ctx context.Context, outbox *Outbox, keys *token.PrivateKeys) (*TokenStore, error) {
 	t := &TokenStore{outbox.Store, keys}
 	if len(keys.ListEpochs()) == 0 {
@@ -63,6 +73,12 @@ func OpenTokenStore(ctx context.Context, outbox *Outbox, keys *token.PrivateKeys
 		return nil, err
 	}
 	return t, outbox.runLocked(ctx, "", func(tx *sql.Tx) error {
+		var isFound bool
+		if err := tx.QueryRowContext(ctx, findUnfinishedWithdrawals).Scan(&isFound); err != nil {
+			return err
+		} else if isFound {
+			return ErrUnfinishedWithdrawals
+		}
 		_, err := t.readValidEpochs(ctx, tx)
 		return err
 	})

@@ -17,7 +17,7 @@ import {
 import { blindInput, voprf } from "../dist/token/voprf.js";
 import { petrelPath, repositoryDirectory } from "./support/cluster.js";
 import { addEntry, testOutboxOnEachDatabase } from "./support/ledger.js";
-import { createTemporaryDirectory } from "./support/network.js";
+import { createTemporaryDirectory, startNetwork } from "./support/network.js";
 
 const SEED = new Uint8Array(32).fill(1);
 const { PETREL_VECTORS_DIR } = process.env;
@@ -322,6 +322,46 @@ testOutboxOnEachDatabase("tokens", {
     await wallet.submitTokens(await createUnchargedDevice(wallet.keys, wallet.keys, 0).buyTokens("1", 100, ["thief"]));
     await assert.rejects(wallet.settleRound(), /payments_suspended: epoch_overdrawn/);
     await wallet.expectBooks(["10/0"], ["debit alice 10"]);
+  },
+
+  async "a driver that returns bigint values retires an epoch before it purges"(ledger) {
+    const { database } = ledger;
+    const runTransaction = database.runTransaction.bind(database);
+    const convertRow = (row) =>
+      Object.fromEntries(Object.entries(row).map(([name, x]) => [name, Number.isInteger(x) ? BigInt(x) : x]));
+    database.runTransaction = (update) =>
+      runTransaction((query) => update(async (...parameters) => (await query(...parameters)).map(convertRow)));
+    const old = await openWallet(ledger, addEpoch(undefined, 48));
+    const [spent] = [await old.buyToken("spent", 10), await old.buyToken("unspent", 100)];
+    const wallet = await openWallet(ledger, addEpoch(old.keys, 1));
+    await wallet.submitTokens([spent]);
+    await wallet.settleRound();
+    await wallet.tokens.retireEpoch(0, 100);
+    await wallet.submitTokens([spent]);
+    await wallet.settleRound();
+    await wallet.expectBooks(["110/10"], ["debit alice 10", "debit alice 100", "pay spent 10"]);
+  },
+
+  async "a store with unfinished withdrawals of one denomination is refused"(ledger) {
+    const keys = addEpoch(undefined, 1);
+    await ledger.sendWithdrawal("a", 1);
+    await assert.rejects(TokenStore.open(ledger.store, keys), { code: "unfinished_withdrawals" });
+    await ledger.net.publishRound();
+    await ledger.runWorker(1);
+    await TokenStore.open(ledger.store, keys);
+  },
+
+  async "a finished token is not sent again after a change of the network file"(ledger) {
+    const wallet = await openWallet(ledger, addEpoch(undefined, 1));
+    const [store, tokens] = [new FileStore(await createTemporaryDirectory(ledger.t)), [await wallet.buyToken("a", 1)]];
+    const { publications } = await wallet.startSpending(tokens, { store });
+    await Promise.all([wallet.settleRound(), publications]);
+    const client = (await startNetwork(ledger.t, 3)).createClient();
+    const callBackend = async ({ operation }) =>
+      operation === "outcome" ? { status: "unknown" } : assert.fail("the device has encrypted the token again");
+    await assert.rejects(wallet.createDevice("alice", { store, client, callBackend }).spendTokens(tokens), {
+      code: "unpaid_output",
+    });
   },
 
   async "a false expiry leads to no second submission"(ledger) {

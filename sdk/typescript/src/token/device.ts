@@ -46,7 +46,8 @@ export class TokenDevice {
    * The first token goes to the first of `recipients`, and so on. Each should be a fresh address of at most 64 bytes.
    *
    * After any error, a call with the same seed, name, amount and recipients resumes the withdrawal, also on another
-   * device. Any other values make a new withdrawal. A token is never refunded: it is encrypted again after each expiry.
+   * device. A new withdrawal needs a new name, because equal names, recipients and denominations make the same token.
+   * A token is never refunded: it is encrypted again after each expiry.
    */
   async withdraw(
     name: string,

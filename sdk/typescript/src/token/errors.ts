@@ -16,6 +16,7 @@ export class TokenError extends Error {
       | "other_account"
       | "missing_keys"
       | "epoch_overdrawn"
+      | "unfinished_withdrawals"
       | "tokens_outstanding",
     message: string,
     options?: ErrorOptions,

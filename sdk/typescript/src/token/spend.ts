@@ -42,6 +42,9 @@ export async function sendRequest(
   return responseSchema.parse(await callBackend(request, { signal }), "the back end's response");
 }
 
+const createUnpaidError = (finding: string): TokenError =>
+  new TokenError("unpaid_output", `${finding}, and a second submission would link it to the account`);
+
 /** Returns the round that has published the token. */
 export async function spendToken(
   options: SpendOptions,
@@ -52,12 +55,18 @@ export async function spendToken(
   const formatKey = (attemptNumber: number): string => `token/${token.blinded}/${attemptNumber}`;
   const openAttempt = (): Promise<SavedSubmission> =>
     client.encryptOnce(store, formatKey(attemptCount), encodePayload(token), { signal });
+  const publicationKey = `token/${token.blinded}/published`;
   let attemptCount = 0;
   while ((await store.getRecord(`submission/${formatKey(attemptCount + 1)}`)) !== undefined) attemptCount++;
   let attempt: SavedSubmission | undefined;
   for (let isDelivered = false; ; await waitForTimeout(pollIntervalMs, signal)) {
     const { status, round } = await sendRequest(options, { operation: "outcome", blinded: token.blinded }, signal);
-    if (status === "published") return round;
+    if (status === "published") {
+      await store.addRecord(publicationKey, `${round}`);
+      return round;
+    }
+    if (status !== "pending" && !options.allowSecondPublication && (await store.getRecord(publicationKey)))
+      throw createUnpaidError("the back end has reported the token's publication before, and now denies it");
     if (attemptCount > 0) attempt ??= await openAttempt();
     // A pending submission can also be that of a lost device.
     if (status !== "pending" && (!attempt || (await isReplaceable(options, attempt, status, signal)))) {
@@ -83,8 +92,7 @@ async function isReplaceable(
   try {
     const lookup = await (await client.findNetwork(attempt.networkId, { signal })).lookup(attempt, { signal });
     if (lookup.status !== "published" || allowSecondPublication) return lookup.status !== "pending";
-    const finding = `round ${lookup.round} has published the token, but it is not paid`;
-    throw new TokenError("unpaid_output", `${finding}, and a second submission would link it to the account`);
+    throw createUnpaidError(`round ${lookup.round} has published the token, but it is not paid`);
   } catch (error) {
     if (error instanceof SuccessorError && error.code === "no_successor") return true;
     if (!(error instanceof RequestError)) throw error;

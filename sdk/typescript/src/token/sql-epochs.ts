@@ -51,7 +51,7 @@ export async function readTotals(query: SqlQuery, condition: string, ...values: 
   return rows.map(({ epoch, id, is_retired, sold, paid }) => ({
     number: Number(epoch),
     id: id as string,
-    isRetired: is_retired !== 0,
+    isRetired: Number(is_retired) !== 0,
     soldAmount: Number(sold),
     paidAmount: Number(paid),
   }));

@@ -13,6 +13,12 @@ import { type DebitPurchase, TokenBackend } from "./sql-backend.js";
 import { type EpochTotals, readTotals, readValidEpochs, TOKEN_KEY_PREFIX, TOKEN_SCHEMA } from "./sql-epochs.js";
 import { type MakeTokenPayments, payTokens } from "./sql-payments.js";
 
+/** No token has a charge before the first sale. */
+const FIND_UNFINISHED_WITHDRAWALS = `SELECT CASE WHEN EXISTS (SELECT 1 FROM petrel_token_epochs) THEN 0
+  WHEN EXISTS (SELECT 1 FROM petrel_charges WHERE status = 'pending' OR (network_id, round) IN
+    (SELECT network_id, round FROM petrel_outbox UNION SELECT network_id, round FROM petrel_outbox_ranges))
+  THEN 1 ELSE 0 END AS is_found`;
+
 /**
  * Keeps the sales and the spent tokens of a wallet. Several processes can share it. A back end calls
  * createBackend. A worker runs runPayoutLoop with `usesTokens`, and pays through wrapPayFunction.
@@ -23,11 +29,20 @@ export class TokenStore {
     private readonly keys: PrivateTokenKeys,
   ) {}
 
-  /** Creates the tables of the tokens, unless they exist. It throws `missing_keys` for the wrong keys. */
+  /**
+   * Creates the tables of the tokens, unless they exist. It throws `missing_keys` for the wrong keys, and
+   * `unfinished_withdrawals` for a store with withdrawals of one denomination, which wrapPayFunction would drop.
+   */
   static async open(outbox: SqlOutbox, keys: PrivateTokenKeys): Promise<TokenStore> {
     check(keys instanceof PrivateTokenKeys && keys.epochs.length > 0, "keys must be PrivateTokenKeys with an epoch");
     await runLocked(outbox.database, undefined, (tx) => createSchema(tx, TOKEN_SCHEMA));
-    await outbox.database.runTransaction((query) => readValidEpochs(query, keys));
+    await outbox.database.runTransaction(async (query) => {
+      const [{ is_found }] = await query(FIND_UNFINISHED_WITHDRAWALS);
+      const advice = "stop charging, and first let the earlier worker pay or refund them all";
+      if (Number(is_found) !== 0)
+        throw new TokenError("unfinished_withdrawals", `the store has withdrawals without tokens; ${advice}`);
+      await readValidEpochs(query, keys);
+    });
     return new TokenStore(outbox, keys);
   }
 
