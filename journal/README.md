@@ -152,6 +152,7 @@ Each file in [bugs/](bugs) records one bug: its finder, symptom, cause, fix, cos
 | [replaced-tests-after-1d17f89](reviews/replaced-tests-after-1d17f89.md) | Is every test that changed after commit 1d17f89 as strict? |
 | [pool-secrets](reviews/pool-secrets.md) | Do the pool's optimizations leak a share or a permutation? |
 | [payout-outbox](reviews/payout-outbox.md) | Can the outbox pay twice, lose a payment, or both pay and refund? |
+| [tokens](reviews/tokens.md) | Can anybody create a coin, spend a token twice, or link one to its account? |
 | [stall-review](reviews/stall-review.md) | Can a round stall, exceed its bound or exclude an honest operator? |
 | [on-time-review](reviews/on-time-review.md) | Can a submission with a receipt before the cutoff miss its round? |
 | [assumptions-review](reviews/assumptions-review.md) | Do the state machines' assumptions hold? |
