@@ -110,6 +110,7 @@ Each file in [bugs/](bugs) records one bug: its finder, symptom, cause, fix, cos
 | [payout-outbox](payout-outbox.md) | Staged settlements, the outbox, grouped charges and purging |
 | [charge-latency](charge-latency.md) | Where a charge waits at 30,000 a second, and what makes its slowest 1% |
 | [payout-typescript](payout-typescript.md) | The Go verifier in a Node.js worker, and the port of the outbox |
+| [tokens](tokens.md) | Blind tokens, their key epochs, and spent tokens in the outbox |
 | [verifier-pool](verifier-pool.md) | Verifying a round on several machines, and the input set in bounded memory |
 | [verified-outputs](verified-outputs.md) | Checking proofs before printing outputs |
 | [streamed-verification](streamed-verification.md) | Verifying a transcript while it downloads |

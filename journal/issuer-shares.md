@@ -31,6 +31,8 @@ An entry does not know what the others have in transit. The first version only l
 In 3 of 10 runs of `TestFloodAtAllEntriesLeavesTheShare`, the flood took 32 or 33 of the other issuer's 100 rows: a batch leaves the transit count once a quorum holds it, and an entry outside that quorum acts on an old count.
 A reserve now stays open until the label exceeds `max_round_size` by a quarter. The test then passed 40 of 40 runs with the whole share. A label could already exceed that size by half.
 
+On five operator processes with pools and a `max_round_size` of 800, one issuer sent 3,000 submissions and got 701 receipts. A second then got all of its 100.
+
 ## Limits
 
 - The mixing capacity has no such allowance, because it stands for memory and the deadline. There, a lagging entry can give away what arrives during its lag.
