@@ -97,3 +97,16 @@ Six plans became faster by over a tenth, and three slower. Two missed the deadli
 
 The largest loss is from 109 s to over 180 s, with four liars that flood the links and withhold their lists. The diagnosis used to find three of them, and now finds none. Without the rule for stalled relays that plan takes 87 s.
 We kept the rule, because it saves 20 s against a single operator, whose time would otherwise be too near the deadline.
+
+## On 36 real machines
+
+One run each, of commit f9c496ba, with 6,000,000 rows. **Both goals are missed,** on machines whose healthy round takes 1.5 times as long as the model's.
+
+| Faults | Real | To the healthy round | The model's factor |
+|---|---|---|---|
+| None | 65.6 s | | |
+| A region is lost, and the second shuffler freezes at the end of its proof | 90.0 s | 1.37 | 1.45 |
+| Four first shufflers freeze in turn at the end of their proofs | 205 s | 3.1 | 2.9 |
+
+In the second run, the exclusion came at 30.9 s. The shuffles then took 13.6 s, the proofs up to 9.8 s, the verification 13 to 21 s, and the decryption 15 s. With five operators, the slowest verifier counts.
+The first new shuffle took 10.6 s although its input had arrived after 6 s, so real pads are not hidden as in the model. Computing them during the wait would save at most 3 s, once in a round, and was not measured.
