@@ -13,7 +13,7 @@ import (
 
 // BenchmarkSums reports the CPU time for each term, while all cores are busy.
 func BenchmarkSums(b *testing.B) {
-	for _, shape := range [][2]int{{7500, 1}, {60000, 2}, {60000, 10}, {1 << 20, 2}} {
+	for _, shape := range [][2]int{{7500, 1}, {60000, 2}, {60000, 10}, {1 << 20, 2}, {1 << 18, 10}} {
 		rowCount, columnCount := shape[0], shape[1]
 		scalars := batch.DrawScalars(rowCount)
 		column, _ := drawColumn(scalars)

@@ -5,6 +5,8 @@ import (
 	"errors"
 	"slices"
 
+	"golang.org/x/sync/errgroup"
+
 	"petrel.example/petrel/internal/crypto/batch"
 	"petrel.example/petrel/internal/crypto/group"
 	"petrel.example/petrel/internal/crypto/partition"
@@ -159,14 +161,30 @@ func (s *publicSum) sumSegments(ctx context.Context, rowCount int) ([]*group.Poi
 	maxRowCount := min(group.MaxTableRowCount, maxSegmentPointCount/s.columnsPerReader)
 	s.segmentRowCount = parallel.CountBlocks(rowCount, parallel.CountBlocks(rowCount, maxRowCount))
 	s.offsets = group.NewBucketOffsets()
-	for firstRow := 0; firstRow < rowCount; firstRow += s.segmentRowCount {
-		if err := s.addSegment(ctx, firstRow, min(s.segmentRowCount, rowCount-firstRow)); err != nil {
-			return nil, err
-		}
+	// A pass over two columns has too few tasks to fill the cores evenly, so two streams take the segments in turn.
+	streams := []publicSum{*s}
+	if s.columnsPerReader == 1 && rowCount > s.segmentRowCount {
+		streams = append(streams, *s)
 	}
-	sums := make([]*group.Point, len(s.windowSums))
+	tasks, streamContext := errgroup.WithContext(ctx)
+	for i := range streams {
+		tasks.Go(func() (err error) {
+			step := len(streams) * s.segmentRowCount
+			for firstRow := i * s.segmentRowCount; firstRow < rowCount && err == nil; firstRow += step {
+				err = streams[i].addSegment(streamContext, firstRow, min(s.segmentRowCount, rowCount-firstRow))
+			}
+			return err
+		})
+	}
+	if err := tasks.Wait(); err != nil {
+		return nil, err
+	}
+	sums := make([]*group.Point, len(streams[0].windowSums))
 	return sums, parallel.For(ctx, len(sums), func(_, column int) error {
-		sums[column] = s.windowSums[column].VarTimeFinish()
+		sums[column] = batch.AddPoints()
+		for _, stream := range streams {
+			sums[column].Add(sums[column], stream.windowSums[column].VarTimeFinish())
+		}
 		return nil
 	})
 }
