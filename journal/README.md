@@ -91,7 +91,7 @@ Each file in [bugs/](bugs) records one bug: its finder, symptom, cause, fix, cos
 | [kernel-ports](kernel-ports.md) | How the CPU's execution ports and memory limit the kernels |
 | [encrypted-shares](encrypted-shares.md) | Sending decryption shares before the gate opens |
 | [cpu-and-memory](cpu-and-memory.md) | An operator's CPU time, page faults and memory in release 0.3.0 |
-| [pool-cpu](pool-cpu.md) | The CPU time of a row on 36 machines, six changes, and why 105 µs is out of reach |
+| [pool-cpu](pool-cpu.md) | The CPU time of a row on 36 machines, affine additions and smaller changes, and why 105 µs is out of reach |
 | [cheaper-proofs](cheaper-proofs.md) | A chained proof with its prototype, seed escrow and precomputed decryption, none of them built |
 | [formats](formats.md) | The encodings of receipts, headers and transcripts |
 | [second-verifier](second-verifier.md) | A verifier written from the specification alone |
@@ -102,6 +102,7 @@ Each file in [bugs/](bugs) records one bug: its finder, symptom, cause, fix, cos
 |---|---|
 | [client-structure](client-structure.md) | Dividing the Go client, and the duplication that stays |
 | [client](client.md) | The Go client, the commands and the load generator |
+| [call-times](call-times.md) | The time of every command and call, and a faster `receipt verify` |
 | [public-api](public-api.md) | Which Go names are public |
 | [wallet-clients](wallet-clients.md) | The TypeScript client and the example wallet |
 | [typescript-backend](typescript-backend.md) | 3,000 submissions a second from Node.js |

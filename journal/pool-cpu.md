@@ -88,7 +88,7 @@ Both versions ran in turn in one process, on three cores of a busy Zen 5. A figu
 | 7,500, 1, 253 | 1,215 | 1.04 (0.70 to 1.40) | 1.01 (0.73 to 1.38) |
 
 That is about 3.5 µs of a row. We had expected 15, from the count of multiplications. But they are only half of the 35 ns of an addition: transpositions take 7, planning 4.5 and reading the points 3.
-With 16 threads on three cores the first ratio was 0.89 to 0.92, because a thread now needs 875 kB of cache.
+The three buffers take 57 MB in place of 36. With 16 threads on three cores the first ratio was 0.89 to 0.92, because a thread now needs 875 kB of cache.
 
 | Variant, at 65,536 rows and 2 columns | Ratio to the old sum |
 |---|---|
@@ -107,6 +107,7 @@ Later changes, each by itself:
 | A batch's conflicts are found 64 at a time, before any digit moves | Planning fell from 10.5% to 6.2% of the sum's profile. The ratio above did not move beyond its noise. |
 | Buckets are updated in place, with two carry steps fewer for AVX2 | 0.88 (0.77 to 0.95) with AVX2, from 0.92 |
 | The plans' memory is reserved before the cutoff | Its page faults were 0.6 µs a row in a profile of 100,000 rows on two workers. |
+| A long sum has two segments in progress, because a pass over two columns is only 14 tasks | A lone sum keeps 99% of three cores busy, in place of 91 to 94%, in four alternating runs. By count, eight cores were 87% busy. |
 | The prover's diagonals use the nodes 0 and ∞ in place of ±16 | 60 of 272 point operations for each entry, or 0.4 µs by count. `BenchmarkCascade` proved in 0.94, 0.96 and 1.03 of the time. |
 
 With all of these, `BenchmarkCascade` verified 60,000 rows in 0.92 to 0.93 of the time, in three pairs that shared a core each.
@@ -162,6 +163,9 @@ additions take 13. Removing its 16 register moves gains nothing, and 21 more add
 **The sums' transpositions.** An addition to a bucket takes 33 ns a lane even from the cache, of which the arithmetic is 22. A permutation across 128-bit lanes issues twice a cycle,
 and a 512-bit store once. Reading the points from memory adds a tenth, which only a prefetch instruction could hide.
 
+**Counts of operations.** On an idle core a product takes 1.67 ns a lane, a square 1.12, a doubling 12 and an addition 14.5. That is 26% and 8% more than their products alone.
+A row needs about 50 square roots, 800 additions to buckets, 365 operations for the projection and 100 for each share. No remaining idea in the tables above is worth more than 1.5 µs, except keeping files in memory.
+
 **Spare shares.** Each costs 2.4 µs a row. Large rounds now prepare up to nine while the cascade idles, which shortens the round and raises this figure. A later profile of four workers, before the first two changes above,
 had 28 µs of shares.
 
@@ -172,7 +176,11 @@ had 28 µs of shares.
 | Build | Runs | 0.4.0 | Ratio of medians |
 |---|---|---|---|
 | ba4fceeb | 8.45, 7.75, 8.45 | 9.20, 7.93, 8.42 | 1.00 |
-| 1d0a8fc6, with all changes above | 8.71, 8.74, 8.55, 8.48 | 8.71, 8.50, 8.09, 8.31 | 1.03 |
+| 1d0a8fc6, with the first six changes | 8.71, 8.74, 8.55, 8.48 | 8.71, 8.50, 8.09, 8.31 | 1.03 |
+| bec391dd, with affine additions | 7.69, 8.09, 8.15 | 9.00, 8.06, 8.64 | 0.94, inside the range of 0.4.0 |
+
+With nine operators and 30,000 rows on three cores of a busy Zen 5, an operator reported 156, 179 and 164 µs a row after the cutoff (247a3865), against 175, 178 and 160 for 0.4.0, alternately.
+That is a tie within the noise, and the long round inflates both with timers.
 
 The cores are 97% busy, and 90% of that is in the arithmetic loops: 236 to 242 core-seconds, against 14 for all other user time and 14 in the kernel. So only less arithmetic can give 0.8.
 The steps of `petrel bench` are faster by the ratios above, but the round is not. Other changes lie between the two builds, such as that no operator is exempt from shares any more, and we did not isolate the cause.
