@@ -37,4 +37,6 @@ On five operator processes with pools and a `max_round_size` of 800, one issuer 
 
 - The mixing capacity has no such allowance, because it stands for memory and the deadline. There, a lagging entry can give away what arrives during its lag.
 - The counts are not stored. An entry that has restarted during a label takes every reserve for unused, and can let a wallet use its share a second time.
+- A malicious entry ignores the rule. With a flooding issuer's submissions, it can push a label past the quarter, and so close the other shares: [the review](reviews/tokens.md) did that with 30 rows and a limit of 80.
+  Shares without that bound would break the limit of twice `max_round_size` receipts, and a larger flood would still use up the mixing capacity.
 - A full disk or a late round stops all issuers alike.

@@ -69,7 +69,7 @@ All four workers settled the same round in turn, on copies of one database. The 
 | TypeScript with tokens | 15.2, 15.4, 15.7 | 25.8, 26.2, 26.7 | 23.3, 23.4, 23.8 | 36, 36, 45% | 15, 16, 25% |
 
 So the whole settlement stays within a third, but the time until the last payment does not. Verification spreads over all 32 cores, and the payments over eight connections. With four connections, Go took 11.6 s
-from the commit to the last payment, in one run with five operators. With eight it takes 6.1 to 6.5 s. TypeScript takes 10.6 to 11.0 s, probably on its one thread, which was not profiled.
+from the commit to the last payment, in one run with five operators. With eight it takes 6.1 to 6.5 s. TypeScript takes 10.6 to 11.0 s, probably limited by its one thread. On another machine, its process used 11 to 14 µs a row with tokens and 5 to 6 without, and no function stood out.
 
 On three cores with AVX-512, the payments alone cost 2.6 to 3.1 µs of CPU time a row without tokens, and 21 to 27 with them: 12 to 15 in the worker, and the rest in PostgreSQL. That is 14 to 18 core-seconds more for 750,000 outputs.
 
@@ -85,7 +85,7 @@ A purchase takes a transaction of its own and 310 µs for its proof. Three cores
 
 `token-wallets.test.js` runs the Go example and a TypeScript wallet, from a package outside the checkout, on three operators. Each wallet serves devices in Go, Node.js and Chromium, half of which lose a signature and stay away until it has expired.
 The keys change while tokens are unspent, and a server is killed about every second. In one run, 24 withdrawals took 54 runs of devices, with 17 kills and 12 expiries, and both ledgers held exactly their own 27 payments.
-The fixtures in `testdata` come from the example of release 0.4.0.
+The fixtures in `testdata` come from the example of release 0.4.0. [A review](reviews/tokens.md) found five defects of the tokens that these tests had missed, two of which paid a token twice.
 
 ## Left
 
