@@ -1,4 +1,4 @@
-// Wallets, a back end, two payout workers and both verifiers, while operator processes rotate their key.
+// Wallets, a back end, two payout workers and both verifiers, while operator processes rotate their key or change their roster.
 import assert from "node:assert/strict";
 import { readFileSync } from "node:fs";
 import { join } from "node:path";
@@ -14,10 +14,25 @@ import { encodePayload } from "./support/network.js";
 
 const WALLET_COUNT = 2;
 
-test("each withdrawal across a rotation is paid once", { skip: sqliteSkipReason, timeout: 300_000 }, async (t) => {
+const testOptions = { skip: sqliteSkipReason, timeout: 300_000 };
+
+test("each withdrawal across a rotation is paid once", testOptions, (t) => checkPayments(t, async () => {}));
+
+test("each withdrawal across a roster change is paid once", testOptions, async (t) => {
+  const header = await checkPayments(t, async ({ startNewcomer, approveAmendment }) => {
+    // Operator 3 becomes operator 2, and the threshold rises from 2 to 3.
+    await approveAmendment("--remove-operator", "1", "--replace-operator", `2=${await startNewcomer()}`,
+      "--add-operator", await startNewcomer(), "--add-operator", await startNewcomer());
+  });
+  assert.ok(header.next_roster_id);
+});
+
+/** Calls `proposeChange` with a new cluster, and pays across the next key. Returns the first header that names it. */
+async function checkPayments(t, proposeChange) {
   const extraFlags = ["--key-epoch-duration", "20s", "--min-round-size", "1"];
   const cluster = await startCluster({ operatorCount: 3, roundDuration: "1s", extraFlags });
   t.after(() => cluster.stop());
+  await proposeChange(cluster);
   const network = parseNetwork(cluster.networkText);
   const issuerKey = parseIssuerKey(readFileSync(cluster.issuerKeyPath, "utf8"));
   const issuer = new NativeIssuer(new Client(network), issuerKey, { executable: petrelPath });
@@ -74,4 +89,5 @@ test("each withdrawal across a rotation is paid once", { skip: sqliteSkipReason,
   const otherStore = await SqlOutbox.open(wrapSqlite(new sqlite.DatabaseSync(":memory:")));
   const verifyRound = createNativeVerifier({ executable: petrelPath });
   await settleRounds(new Client(network), otherStore, lastRound, { verifyRound, allowUnchargedInputs: true });
-});
+  return header;
+}
