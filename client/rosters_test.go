@@ -351,3 +351,14 @@ func TestClientFollowsAHandoverAfterARosterChange(t *testing.T) {
 		t.Errorf("network %s is open, expected the successor", open.Network().ID)
 	}
 }
+
+// All operators restart together at a roster change.
+func TestRefreshRetriesWhileAllOperatorsRecover(t *testing.T) {
+	t.Parallel()
+	cluster := startRosterCluster(t)
+	cluster.SetFaults(apitest.Faults{State: wire.StateRecovering}, 1, 2, 3)
+	_, err := newClient(t, cluster, client.Options{RetryTimeout: time.Millisecond}).FetchLatestRound(t.Context())
+	expectCode(t, err, wire.CodeRecovering)
+	defer time.AfterFunc(500*time.Millisecond, func() { cluster.SetFaults(apitest.Faults{}, 1, 2, 3) }).Stop()
+	requireValue(newClient(t, cluster, client.Options{RetryTimeout: time.Minute}).FetchLatestRound(t.Context()))
+}

@@ -3,9 +3,12 @@ package failover
 import (
 	"cmp"
 	"context"
+	"errors"
+	"math/rand/v2"
 	"slices"
 	"time"
 
+	"petrel.example/petrel/client/wire"
 	"petrel.example/petrel/internal/apiclient"
 	"petrel.example/petrel/internal/fetch"
 	"petrel.example/petrel/internal/platform/retry"
@@ -108,12 +111,25 @@ type Answer[T any] struct {
 // AskAll asks every operator once and returns the valid answers in order of
 // arrival. It waits a grace period for slow operators, and after a quorum of
 // answers not at all for those that failed before. Without any valid answer it
-// returns a *RequestError.
+// returns a *RequestError, but first asks again for up to restartTimeout while an operator is recovering.
 func AskAll[T any](ctx context.Context, roster *Roster, attempt AttemptFunc[T]) ([]Answer[T], error) {
-	return AskSome(ctx, roster, len(roster.Endpoints), attempt)
+	isRecovering := func(failure Failure) bool { return fetch.GetProblemCode(failure.Err) == wire.CodeRecovering }
+	for deadline := time.Now().Add(min(restartTimeout, roster.RetryTimeout)); ; {
+		answers, err := AskSome(ctx, roster, len(roster.Endpoints), attempt)
+		failed, hasFailed := errors.AsType[*RequestError](err)
+		if !hasFailed || !slices.ContainsFunc(failed.Failures, isRecovering) || time.Until(deadline) < time.Second {
+			return answers, err
+		}
+		select {
+		case <-ctx.Done():
+			failed.Interruption = ctx.Err()
+			return nil, failed
+		case <-time.After(time.Second + rand.N(time.Second/4)):
+		}
+	}
 }
 
-// AskSome is AskAll, but returns as soon as it has enoughCount valid answers.
+// AskSome is one pass of AskAll, but returns as soon as it has enoughCount valid answers.
 func AskSome[T any](ctx context.Context, roster *Roster, enoughCount int, attempt AttemptFunc[T]) ([]Answer[T], error) {
 	return CollectAnswers(ctx, roster, enoughCount, false, attempt)
 }

@@ -18,6 +18,9 @@ const (
 	maxRetryAfter = 5 * time.Second
 	// firstAnswerTimeout keeps one operator that trickles from holding AskAll while the others are down.
 	firstAnswerTimeout = time.Minute
+	// restartTimeout covers the restart of all operators at a roster change. It is short, because one untrusted
+	// operator can claim to be recovering while the caller has other rosters to ask.
+	restartTimeout = 5 * time.Second
 	// After these delays from its first and from its quorum-th valid answer,
 	// AskAll stops waiting for the other operators.
 	FirstAnswerGracePeriod = 3 * time.Second

@@ -21,8 +21,21 @@ func (b backend) getNode() *node { return b.operator.node.Load() }
 func (b backend) Submit(ctx context.Context, submissions [][]byte) []wire.SubmitResult {
 	start := time.Now()
 	results := b.getNode().admission.Submit(ctx, submissions)
+	if b.operator.membership.IsRetired {
+		b.markExpiredSubmissions(submissions, results)
+	}
 	b.operator.metrics.observeSubmissions(results, time.Since(start))
 	return results
+}
+
+// markExpiredSubmissions replaces the refusals for the labels of a retired operator's own rounds. It never
+// ends its recovery, so a client would otherwise retry them until its timeout.
+func (b backend) markExpiredSubmissions(submissions [][]byte, results []wire.SubmitResult) {
+	for i, encoded := range submissions {
+		if submission, err := protocol.ParseSubmission(encoded); err == nil && submission.Label() <= b.GetLatestRound() {
+			results[i].Problem = wire.NewProblem(wire.CodeExpired, "intake for label %d has closed", submission.Label())
+		}
+	}
 }
 
 // PassesAll implements admission.Filter.

@@ -11,7 +11,6 @@ import (
 	"petrel.example/petrel/internal/machine"
 	"petrel.example/petrel/internal/machine/rotation"
 	"petrel.example/petrel/internal/operator/api"
-	"petrel.example/petrel/internal/operator/operatordir"
 	"petrel.example/petrel/internal/operator/rosterchange"
 	"petrel.example/petrel/internal/service/keyring"
 	"petrel.example/petrel/protocol"
@@ -45,7 +44,7 @@ func (o *Operator) runJoining(ctx context.Context) (err error) {
 			return records.MarkRecovered()
 		},
 	})
-	listener, err := operatordir.Listen("api_listen", directory.Config.APIListen)
+	listener, err := o.apiListener.open(directory.Config.APIListen)
 	if err != nil {
 		return err
 	}
@@ -59,8 +58,12 @@ func (o *Operator) runJoining(ctx context.Context) (err error) {
 	})
 	loops.Go(func() error { return exchange.Run(ctx) })
 	loops.Go(func() error {
-		defer server.Shutdown(ctx)
-		return o.waitForRoster(ctx, shares)
+		err := o.waitForRoster(ctx, shares)
+		o.apiListener.retainSocket(err)
+		shutdownContext, cancel := context.WithTimeout(ctx, o.apiListener.getShutdownTimeout())
+		defer cancel()
+		server.Shutdown(shutdownContext)
+		return err
 	})
 	return loops.Wait()
 }

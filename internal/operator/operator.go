@@ -84,6 +84,7 @@ type Operator struct {
 	keys           *roundrecord.Keys
 	shareKey       *shareKey
 	tls            *certificateLoader // Nil for plain HTTP.
+	apiListener    apiListener
 	metrics        *metrics
 	turnSeconds    *prometheus.CounterVec
 	node           atomic.Pointer[node]
@@ -188,6 +189,7 @@ func (o *Operator) runMember(ctx context.Context) error {
 	})()
 
 	err = current.run(nodeContext)
+	o.apiListener.retainSocket(err)
 	if errors.Is(err, store.ErrFailed) {
 		o.logger.Error("storage failed: signing has stopped until the disk works and has space for a restart", "required_free_bytes", health.MinFreeBytes, "error", err)
 		err = o.waitForFreeSpace(nodeContext, current)

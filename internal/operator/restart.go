@@ -39,6 +39,7 @@ func (o *Operator) waitForFreeSpace(ctx context.Context, stopped *node) error {
 // RunProcess is Run for a process that does nothing else. Instead of returning
 // ErrNeedsRestart, it executes the command line again under the same process ID.
 func (o *Operator) RunProcess(ctx context.Context) error {
+	o.apiListener.canExec = true
 	if err := o.Run(ctx); !errors.Is(err, ErrNeedsRestart) || ctx.Err() != nil {
 		return err
 	}
@@ -50,7 +51,7 @@ func (o *Operator) RunProcess(ctx context.Context) error {
 	executable, err := os.Executable()
 	keysEntry, keysErr := o.writeRestartKeys()
 	if err = errors.Join(err, keysErr); err == nil {
-		err = syscall.Exec(executable, arguments, append(os.Environ(), keysEntry))
+		err = syscall.Exec(executable, arguments, slices.Concat(os.Environ(), []string{keysEntry}, o.apiListener.restartEntries))
 	}
 	return fmt.Errorf("%w: %w", ErrNeedsRestart, err)
 }

@@ -25,7 +25,7 @@ const (
 // either stops by itself. The returned function can be called more than once.
 func (o *Operator) startServers(fail func(error)) (stopServers func(), err error) {
 	directory := o.options.Directory
-	apiListener, err := operatordir.Listen("api_listen", directory.Config.APIListen)
+	apiListener, err := o.apiListener.open(directory.Config.APIListen)
 	if err != nil {
 		return nil, err
 	}
@@ -73,7 +73,7 @@ func (o *Operator) startServers(fail func(error)) (stopServers func(), err error
 		"peer", o.node.Load().transport.GetListenAddress(), "admin", adminListener.Addr().String())
 	return sync.OnceFunc(func() {
 		stopFollowing()
-		ctx, cancel := context.WithTimeout(context.Background(), shutdownTimeout)
+		ctx, cancel := context.WithTimeout(context.Background(), o.apiListener.getShutdownTimeout())
 		defer cancel()
 		if err := errors.Join(apiServer.Shutdown(ctx), adminServer.Close()); err != nil {
 			o.logger.Warn("closed connections with unfinished requests", "error", err)

@@ -12,7 +12,7 @@ import { petrelPath } from "./support/cluster.js";
 import { recordPayments, sqlite, sqliteSkipReason } from "./support/ledger.js";
 import {
   advanceClock, createTemporaryDirectory, decodePayload, dropConnection, editResponse, encodePayload, limitToPaths, NEW_OPERATOR as NEW,
-  startRotatingNetwork,
+  refuseWith, startRotatingNetwork,
 } from "./support/network.js";
 import { runVerifier } from "./support/transcripts.js";
 
@@ -181,4 +181,12 @@ test("the loop pays and refunds once across a roster change, and the network can
   await store.payDue(recordPayments);
   const rows = await database.runTransaction((query) => query("SELECT entry FROM entries"));
   assert.deepEqual(rows.map(({ entry }) => entry).sort(), ["pay first", "pay last", "refund abandoned", "refund late"]);
+});
+
+test("a refresh is retried while all operators recover from their restart", async (t) => {
+  const net = await startRotatingNetwork(t);
+  net.setFault(refuseWith(503, "recovering"));
+  await assert.rejects(net.createClient({ retryTimeoutMs: 1 }).refreshConfiguration(), { code: "recovering" });
+  setTimeout(() => net.setFault(undefined), 500);
+  await net.createClient({ retryTimeoutMs: 60_000 }).refreshConfiguration();
 });

@@ -1,11 +1,14 @@
 // Which operator gets a request, and when: the retry rules of docs/http-api.md.
+import { waitForTimeout } from "./abort.js";
 import { type Attempt, AttemptGroup, type SendAttempt } from "./attempts.js";
-import { OperatorError } from "./errors.js";
+import { OperatorError, RequestError } from "./errors.js";
 import { OperatorHealth, orderByHealth } from "./health.js";
 import { LINK_RECHECK_INTERVAL_MS, type LinkMeter } from "./link-meter.js";
 
 /** Keeps one operator that trickles from holding askAll while the others are down. */
 const FIRST_ANSWER_TIMEOUT_MS = 60_000;
+/** Covers the restart of all operators at a roster change. It is short, because any operator can claim to be recovering. */
+const RESTART_TIMEOUT_MS = 5000;
 // After these delays from its first and from its quorum-th valid answer, askAll
 // stops waiting for the other operators.
 export const FIRST_ANSWER_GRACE_PERIOD_MS = 3000;
@@ -134,9 +137,21 @@ export class Failover {
   /**
    * Asks every operator once and returns the valid answers in order of arrival. It waits a grace period
    * for slow operators. After a quorum of answers that period is short, and omits those that failed before.
-   * Without any valid answer it throws a RequestError.
+   * Without any valid answer it throws a RequestError, but first asks again for a while if an operator is recovering.
    */
   async askAll<T>(signal: AbortSignal | undefined, sendAttempt: SendAttempt<T>, plan: BroadcastPlan<T> = {}): Promise<T[]> {
+    for (const deadline = performance.now() + Math.min(RESTART_TIMEOUT_MS, this.retryTimeoutMs); ;) {
+      try {
+        return await this.#askAllOnce(signal, sendAttempt, plan);
+      } catch (error) {
+        const isRestarting = error instanceof RequestError && error.failures.some(({ error }) => error.code === "recovering");
+        if (!isRestarting || performance.now() + 1000 > deadline) throw error;
+      }
+      await waitForTimeout(1000 * (1 + Math.random() / 4), signal);
+    }
+  }
+
+  async #askAllOnce<T>(signal: AbortSignal | undefined, sendAttempt: SendAttempt<T>, plan: BroadcastPlan<T>): Promise<T[]> {
     const { isSufficient, gracePeriodMs = FIRST_ANSWER_GRACE_PERIOD_MS, includesFailedOperators } = plan;
     const group = new AttemptGroup(this.#operators, sendAttempt, signal);
     const answers: T[] = [];
