@@ -39,8 +39,8 @@ type batchEnd struct{ pack, row int }
 func (g *windowGroup) countBuckets() int { return (g.endWindow - g.firstWindow) * g.stride }
 
 // Reset makes room for rowCount scalars below 2^scalarBits, with unspecified values. The windows are
-// the best for typicalRowCount, which must be the same in all tables of one WindowSums.
-func (t *DigitTable) Reset(rowCount, typicalRowCount, scalarBits int) {
+// the best for typicalRowCount, which must be the same in all tables of one WindowSums. They form at least minGroupCount groups, if there are as many.
+func (t *DigitTable) Reset(rowCount, typicalRowCount, scalarBits, minGroupCount int) {
 	requireRange(0, rowCount, MaxTableRowCount)
 	t.rowCount, t.layout = rowCount, chooseWindowLayout(scalarBits, maxGroupWindowWidth, func(l windowLayout) int {
 		return affineAdditionCost*l.count*typicalRowCount + affineBucketCost*l.sumMaxDigits(1)
@@ -48,6 +48,7 @@ func (t *DigitTable) Reset(rowCount, typicalRowCount, scalarBits int) {
 	resizePublic(&t.digits, t.layout.count*rowCount)
 	maxDigit := t.layout.getMaxDigit(0) // No later window is wider.
 	groupCount := (t.layout.count*maxDigit + maxGroupBucketCount - 1) / maxGroupBucketCount
+	groupCount = max(groupCount, min(minGroupCount, t.layout.count))
 	for i := range resizePublic(&t.groups, groupCount) {
 		g := &t.groups[i]
 		g.firstWindow, g.endWindow = i*t.layout.count/groupCount, (i+1)*t.layout.count/groupCount
@@ -57,7 +58,7 @@ func (t *DigitTable) Reset(rowCount, typicalRowCount, scalarBits int) {
 
 // Reserve takes in advance the page faults of planning rowCount full scalars.
 func (t *DigitTable) Reserve(rowCount int) {
-	if t.Reset(rowCount, rowCount, FullScalarBits); t.reservedRowCount >= rowCount {
+	if t.Reset(rowCount, rowCount, FullScalarBits, 1); t.reservedRowCount >= rowCount {
 		return
 	}
 	t.reservedRowCount = rowCount

@@ -7,7 +7,7 @@ import (
 
 func planDigits(scalars []Scalar, scalarBits int) (digits *DigitTable, isPlanned bool) {
 	digits = new(DigitTable)
-	digits.Reset(len(scalars), len(scalars), scalarBits)
+	digits.Reset(len(scalars), len(scalars), scalarBits, 1+len(scalars)%7)
 	for start := 0; start < len(scalars); start += BlockPointCount {
 		digits.SetRows(start, scalars[start:min(start+BlockPointCount, len(scalars))])
 	}
@@ -70,7 +70,7 @@ func TestWindowSumsReportAFailedAddition(t *testing.T) {
 
 func TestOnlySkewedScalarsHaveNoPlan(t *testing.T) {
 	s := newSampler(t)
-	for _, rowCount := range []int{512, 1500, 7500, 20_000, MaxTableRowCount} {
+	for _, rowCount := range []int{512, 517, 1500, 7500, 20_000, MaxTableRowCount} {
 		for _, scalarBits := range []int{ShortScalarBits, FullScalarBits} {
 			scalars := s.drawUniformScalars(rowCount, scalarBits)
 			if _, isPlanned := planDigits(scalars, scalarBits); !isPlanned {

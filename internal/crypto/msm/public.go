@@ -220,7 +220,10 @@ func (s *publicSum) addSegment(ctx context.Context, firstRow, rowCount int) erro
 
 // planAdditions sets digits from the scalars of a segment.
 func (s *publicSum) planAdditions(ctx context.Context, digits *group.DigitTable, firstRow, rowCount int) error {
-	digits.Reset(rowCount, s.segmentRowCount, s.scalarBits)
+	// A short sum gets as many tasks as a long one, although its batches are then smaller.
+	const maxTaskCount = 7
+	minGroupCount := parallel.CountBlocks(parallel.CountWorkers(maxTaskCount), len(s.readers)*s.columnsPerReader)
+	digits.Reset(rowCount, s.segmentRowCount, s.scalarBits, minGroupCount)
 	err := batch.ForEachBlock(ctx, rowCount, func(space *batch.Workspace, start, end int) error {
 		s.readScalars(space.Scalars[:end-start], firstRow+start)
 		digits.SetRows(start, space.Scalars[:end-start])
