@@ -110,7 +110,17 @@ Later changes, each by itself:
 | A long sum has two segments in progress, because a pass over two columns is only 14 tasks | A lone sum keeps 99% of three cores busy, in place of 91 to 94%, in four alternating runs. By count, eight cores were 87% busy. |
 | The prover's diagonals use the nodes 0 and ∞ in place of ±16 | 60 of 272 point operations for each entry, or 0.4 µs by count. `BenchmarkCascade` proved in 0.94, 0.96 and 1.03 of the time. |
 
-With all of these, `BenchmarkCascade` verified 60,000 rows in 0.92 to 0.93 of the time, in three pairs that shared a core each.
+`BenchmarkSums` on eight cores of an idle machine with AVX2 gave these milliseconds, in three alternating runs. Short sums use no more CPU time than before, but have one more barrier and
+fewer tasks. That of 7,500 rows took 7.1 to 7.3 ms until it was split into seven groups of windows in place of three.
+
+| Rows, columns | Before | After |
+|---|---|---|
+| 262,144, 10 | 1,000 to 1,046 | 679 to 705 |
+| 1,048,576, 2 | 765 to 864 | 559 to 618 |
+| 60,000, 10; 60,000, 2 | 236 to 241; 51 to 53 | 201 to 215; 46 to 49 |
+| 7,500, 1; 2,000, 2 | 4.7 to 4.9; 3.7 to 3.8 | 5.6 to 6.0; 4.2 to 5.4 |
+
+With these changes, `BenchmarkCascade` verified 60,000 rows in 0.92 to 0.93 of the time, in three pairs that shared a core each.
 
 Rows sorted by bucket would need 16 windows and no scatter. But a random read of a cache line takes 11 to 21 ns here from 8 MB on, with or without huge pages, and 2 to 4 ns up to 4 MB.
 
