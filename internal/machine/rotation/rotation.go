@@ -4,6 +4,7 @@
 package rotation
 
 import (
+	"cmp"
 	"time"
 
 	"petrel.example/petrel/internal/machine"
@@ -81,7 +82,8 @@ func (m *Machine) Restore(key string, value []byte) error {
 // SetProgress supplies the last round that a quorum of clocks has closed, the last published one, and whether the
 // operator may sign. It follows each change of Env.Configuration, and precedes each job that needs a key.
 func (m *Machine) SetProgress(closedRound, publishedRound uint64, maySign bool) {
-	m.closedRound = max(m.closedRound, closedRound, m.env.GetDecidedRound())
+	// closedRound can decrease, after clocks that were ahead have been corrected.
+	m.closedRound = max(cmp.Or(closedRound, m.closedRound), m.env.GetDecidedRound())
 	m.maySign = maySign && (closedRound > 0 || m.closedRound == 0) // Otherwise no quorum of clocks is heard.
 	if m.isEnabled() {
 		m.reportKeys(publishedRound)

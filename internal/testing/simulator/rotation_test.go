@@ -36,6 +36,21 @@ func TestKeysRotateOnScheduleWithoutDelayingRounds(t *testing.T) {
 	}
 }
 
+func TestKeysRotateAfterAllClocksHaveJumpedAheadAndBack(t *testing.T) {
+	t.Parallel()
+	w := startScenario(t, 1, setKeyEpochs)
+	w.filterMessage = func(message machine.Message) bool {
+		return message.MessageKind() == (liveness.Heartbeat{}).MessageKind()
+	}
+	w.runFor(time.Second)
+	w.applyToNodes(allOperators, func(n *node) { n.clockOffset = 24 * time.Hour })
+	w.waitUntil("a closed round of the next day", time.Minute, func() bool { return w.getNode(1).getStatus().ClosedRound > 1000 })
+	w.applyToNodes(allOperators, func(n *node) { n.clockOffset = 0 })
+	w.waitUntil("a closed round of today", time.Minute, func() bool { return w.getNode(1).getStatus().ClosedRound < 1000 })
+	w.filterMessage = nil
+	w.waitForNextKey(protocol.KeyDelay + 2*rotation.AttemptRoundCount)
+}
+
 // newRelayFilter returns a filterLink under which victim gets its first share key of liar from liar itself.
 func newRelayFilter(liar, victim int) func(sender, recipient int, message machine.Message) bool {
 	var informedRound uint64
