@@ -71,3 +71,19 @@ So one machine misses the goal of 20 s with AVX2. Staging is hidden, and the ver
 On separate machines with AVX-512, `petrel verify` with three 8-core workers took 38.1 s for 3,858,720 rows and eight shuffles (8.0 GB), once. The hosts were busy, two regions were 80 ms away, and the operators were mixing the next round.
 Each worker took 37.7 s and 430 to 492 MB, about as much memory as for a fifth of those rows. The caller used 21 CPU seconds. Whether cores, links or disks limited the workers was not measured.
 At that rate 6,000,000 rows take 59 s before any settlement, and a fourth worker on the caller's idle cores should shorten that. Neither that size nor a settlement has run on separate machines.
+
+## Staging at 6,000,000 rows
+
+On four machines with 1 Gbit/s each, verification took 54.7 s, and the commit came after 79.7 s. Staging began only once the caller had both lists, 1.8 GB, over a link that it shared with a worker.
+That is about 30 s by calculation. The run logged neither time, so this cause is inferred.
+
+On three cores with a local PostgreSQL, four transactions at a time staged 600,000 rows in 2.5 s. The inputs alone, with the search for their charges, took 1.7 s, and the outputs alone 0.9 to 1.3 s.
+A larger table and a round trip of 1.6 ms add to the resulting 25 s for 6,000,000.
+
+| Option | Verdict |
+|---|---|
+| Staging each range as it arrives | Rejected. Only a whole list can be checked against the header, and a stored range is never replaced, so a liar's payloads could be paid. |
+| **One pass for each list** | The inputs are 240 MB and arrive first, so their pass runs during the download of the outputs. The stored rows are the same. |
+| **Eight transactions for each pass in place of four** | They mostly wait for round trips and syncs. |
+
+Neither change has been measured at size. The TypeScript worker still reads both lists in one stream.

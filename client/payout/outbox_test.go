@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"net/http"
 	"slices"
 	"strings"
 	"sync"
@@ -23,6 +24,7 @@ import (
 	"petrel.example/petrel/internal/operator/api/apitest"
 	"petrel.example/petrel/internal/testing/clustertest"
 	"petrel.example/petrel/internal/testing/sqlfault"
+	"petrel.example/petrel/internal/testing/testnet"
 	"petrel.example/petrel/protocol"
 )
 
@@ -32,6 +34,7 @@ func TestOutbox(t *testing.T) {
 		"RefusedPayloads":       testRefusedPayloadsStopNoOtherPayment,
 		"SeveralRanges":         testSeveralRanges,
 		"UnverifiedRanges":      testUnverifiedRangesAreNotPaid,
+		"EarlyInputs":           testInputsAreStagedBeforeTheOutputsArrive,
 		"LateRange":             testRangeStagedAfterItsPaymentIsNotPaid,
 		"StagedFork":            testRangesOfAnotherBranchAreNotPaid,
 		"LostRanges":            testLostRangesAreStagedAgain,
@@ -211,8 +214,11 @@ func testRangeStagedAfterItsPaymentIsNotPaid(t *testing.T, l *testLedger) {
 	l.cluster.AddSubmissions(l.chargeSubmissions(l.cluster, 1, 2))
 	l.cluster.PublishRound()
 	options := payout.Options{AllowUnchargedInputs: true} // That check would also stop a second payment.
+	payRound := sync.OnceValue(func() error {
+		return errors.Join(l.catchUp(l.openOutbox(), options), l.openOutbox().PayDue(t.Context(), recordPayments))
+	})
 	expectError(t, l.catchUp(interceptedOutbox{StagingStore: l.openOutbox(), stage: func(stage func() error) error {
-		return errors.Join(l.catchUp(l.openOutbox(), options), l.openOutbox().PayDue(t.Context(), recordPayments), stage())
+		return errors.Join(payRound(), stage())
 	}}, options), nil)
 	l.expectRowCount("petrel_outbox_ranges", 1)
 	l.payDue()
@@ -222,6 +228,28 @@ func testRangeStagedAfterItsPaymentIsNotPaid(t *testing.T, l *testLedger) {
 	l.expectEntries(2, 2, 0)
 	l.expectRowCount("petrel_outbox_ranges", 0)
 	l.expectRowCount("petrel_staged_inputs", 0)
+}
+
+func testInputsAreStagedBeforeTheOutputsArrive(t *testing.T, l *testLedger) {
+	c, isStaged := l.cluster, make(chan struct{})
+	c.AddSubmissions(l.chargeSubmissions(c, 1, 2))
+	c.PublishRound()
+	c.SetFaults(apitest.Faults{Intercept: func(writer http.ResponseWriter, request *http.Request, honest http.Handler) {
+		if strings.Contains(request.URL.Path, "outputs") {
+			select {
+			case <-isStaged:
+			case <-request.Context().Done():
+			}
+		}
+		honest.ServeHTTP(writer, request)
+	}}, testnet.ListOperators(c.OperatorCount())...)
+	releaseOutputs := sync.OnceFunc(func() { close(isStaged) })
+	expectError(t, l.catchUp(interceptedOutbox{StagingStore: l.openOutbox(), stage: func(stage func() error) error {
+		defer releaseOutputs()
+		return stage()
+	}}, payout.Options{}), nil)
+	l.payDue()
+	l.expectEntries(2, 2, 0)
 }
 
 // A worker stages round 1 and ends. The operators then serve another round 1, which has only one of its inputs.
@@ -327,7 +355,10 @@ func testEachOutboxStatementFails(t *testing.T, l *testLedger) {
 	c.AddSubmissions(l.chargeSubmissions(c, 1, 3)[:2])
 	c.PublishRound()
 	c.PublishRound()
+	var mutex sync.Mutex // The inputs and the outputs are staged at once, and the injector counts for one call.
 	failEachStatement := func(call func() error) error {
+		mutex.Lock()
+		defer mutex.Unlock()
 		expected := l.dumpTables()
 		injector.FailEachStatement(t, call, func() {
 			if actual := l.dumpTables(); !slices.Equal(actual, expected) {

@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"encoding/json"
+
 	"petrel.example/petrel/client"
 	"petrel.example/petrel/client/payout"
 	"petrel.example/petrel/client/payout/sqlstore"

@@ -21,7 +21,8 @@ import (
 const RangeSize = 1000
 
 const (
-	maxConcurrentRanges = 4
+	// maxConcurrentRanges applies to each list. A transaction mostly waits for round trips and its sync.
+	maxConcurrentRanges = 8
 	// maxExpiryCount is the number of charges that expire in one commit after a staged round.
 	maxExpiryCount = 10_000
 )
@@ -30,14 +31,14 @@ const (
 // ranges that it had stored, as after a failover. Run reports it, and stages the round again.
 var ErrRangesLost = errors.New("the store has lost staged ranges")
 
-// Range is a part of a round's two lists, which match its header. Each list is sorted on its own.
+// Range is a part of one or both of a round's lists, which match its header. Each list is sorted on its own.
 type Range struct {
 	Header protocol.Header
-	// StagingID is random, and names one pass of one loop over the round's ranges.
+	// StagingID is random, and names one pass of one loop over the round's inputs.
 	StagingID  string
 	FirstIndex int
 	InputIDs   []protocol.SubmissionID
-	Payloads   []byte // protocol.PayloadSize bytes for each input.
+	Payloads   []byte // protocol.PayloadSize bytes for each output.
 }
 
 // StagingStore is a Store with an outbox, such as sqlstore.Outbox. Run settles a round in it with transactions of
@@ -48,8 +49,8 @@ type StagingStore interface {
 	Store
 	// StageRange stores a range, which has no effect until a Settlement of its header with IsStaged is committed.
 	// It returns the inputs that have no pending charge. It is called concurrently, and can be repeated.
-	// The commit must fail with ErrRangesLost if the database has lost a call with the settlement's StagingID,
-	// even if a call with another StagingID has stored that range again.
+	// The commit must fail with ErrRangesLost if the database has lost any range, or a call with inputs and the
+	// settlement's StagingID, even if a call with another StagingID has stored that range again.
 	StageRange(ctx context.Context, staged Range) (unchargedIDs []protocol.SubmissionID, err error)
 	// CommitBounded is Commit, but passes at most maxChargeCount pending charges: those that the stored checkpoint's
 	// round has decided and, if there is room, one of another network. Its settlement closes no network.
@@ -79,14 +80,24 @@ func (w *worker) prepareRound(
 	// A failure of the store ends the verification, which would otherwise finish first and then repeat the scan.
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	err = source.ScanVerifiedRound(ctx, header, func(scanContext context.Context, lists transcript.Lists) (err error) {
-		round.stagingID = rand.Text()
-		round.unchargedIDs, err = w.stageLists(scanContext, header, round.stagingID, lists)
+	stage := func(scanContext context.Context, stagingID string, lists transcript.Lists) ([]protocol.SubmissionID, error) {
+		unchargedIDs, err := w.stageLists(scanContext, header, stagingID, lists)
 		if err != nil && scanContext.Err() == nil {
 			cancel(fmt.Errorf("cannot stage round %d: %w", header.Round, err))
 		}
-		return err
-	})
+		return unchargedIDs, err
+	}
+	// Finding the charges is most of the database's work, and need not wait for the download of the outputs.
+	err = source.ScanVerifiedRound(ctx, header,
+		transcript.Scan{OmitsOutputs: true, Read: func(ctx context.Context, inputs transcript.Lists) (err error) {
+			round.stagingID = rand.Text()
+			round.unchargedIDs, err = stage(ctx, round.stagingID, inputs)
+			return err
+		}},
+		transcript.Scan{OmitsInputs: true, Read: func(ctx context.Context, outputs transcript.Lists) error {
+			_, err := stage(ctx, "", outputs)
+			return err
+		}})
 	return round, cmp.Or(context.Cause(ctx), err)
 }
 

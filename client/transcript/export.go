@@ -50,8 +50,8 @@ type ExportOptions struct {
 	// The Transcript then need not have other files than verify.ListFiles.
 	Pool *Pool
 
-	// scan, if set, runs beside each verification. Its failure does not affect the download.
-	scan *listScan
+	// scans run beside each verification. Their failures do not affect the download.
+	scans []*listScan
 }
 
 // Export downloads the transcript of a published round into directory, taking pieces in parallel from all operators
@@ -150,9 +150,9 @@ func (e *export) saveTranscript(ctx context.Context, manifest protocol.Manifest,
 		if e.shouldVerify || e.isOfferUnconfirmed {
 			verification.Go(func() error { return cancelOnError(cancel, e.verifyFiles(ctx, manifest, method)) })
 		}
-		if e.options.scan != nil {
+		for _, scan := range e.options.scans {
 			verification.Go(func() error {
-				e.options.scan.scanFiles(ctx, e.files)
+				scan.scanFiles(ctx, e.files)
 				return nil
 			})
 		}

@@ -1,6 +1,7 @@
 package transcript
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -13,50 +14,62 @@ import (
 )
 
 // Lists holds the encoded input IDs and the payloads of a round, which match the Merkle roots of its header.
-// It is safe for concurrent use.
+// A list that its Scan omits is nil. It is safe for concurrent use.
 type Lists struct{ Inputs, Outputs io.ReaderAt }
 
-// ReadRange returns count input IDs and count concatenated payloads from the index first on.
+// ReadRange returns count input IDs and count concatenated payloads from the index first on, or none of a nil list.
 // Each list is sorted on its own, so an input has no relation to the payload at its index.
 func (l Lists) ReadRange(first, count int) (inputIDs []protocol.SubmissionID, payloads []byte, err error) {
-	encodedIDs, payloads := make([]byte, count*protocol.SubmissionIDSize), make([]byte, count*protocol.PayloadSize)
-	if _, err = l.Inputs.ReadAt(encodedIDs, int64(first)*protocol.SubmissionIDSize); err == nil {
-		_, err = l.Outputs.ReadAt(payloads, int64(first)*protocol.PayloadSize)
-	}
-	if err != nil {
+	encodedIDs, inputsErr := readRecords(l.Inputs, protocol.SubmissionIDSize, first, count)
+	payloads, outputsErr := readRecords(l.Outputs, protocol.PayloadSize, first, count)
+	if err := cmp.Or(inputsErr, outputsErr); err != nil {
 		return nil, nil, &fetch.LocalError{Err: err}
 	}
 	inputIDs, err = roundrecord.DecodeIDs(encodedIDs)
 	return inputIDs, payloads, err
 }
 
-// ScanFunc reads lists, which are valid only during the call.
-type ScanFunc func(ctx context.Context, lists Lists) error
+func readRecords(list io.ReaderAt, recordSize, first, count int) ([]byte, error) {
+	if list == nil {
+		return nil, nil
+	}
+	records := make([]byte, count*recordSize)
+	_, err := list.ReadAt(records, int64(first)*int64(recordSize))
+	return records, err
+}
 
-// listScan calls a ScanFunc, one call at a time, until it has succeeded once.
+// Scan is one pass over the lists of a round. It starts once those that it does not omit have been
+// downloaded. The inputs arrive first, and have a sixth of the size of the outputs.
+type Scan struct {
+	OmitsInputs, OmitsOutputs bool
+	// Read may use lists only during the call.
+	Read func(ctx context.Context, lists Lists) error
+}
+
+// listScan calls Read, one call at a time, until it has succeeded once.
 type listScan struct {
+	Scan
 	header protocol.Header
-	scan   ScanFunc
 	mutex  sync.Mutex
 	isDone bool
 }
 
-// scanFiles waits for the two lists of files, which can still be downloading and can be false.
-func (s *listScan) scanFiles(ctx context.Context, files fs.FS) error {
-	inputs, err := openList(files, protocol.InputsFile, protocol.SubmissionIDSize, s.header.InputCount,
-		s.header.InputRoot)
-	if err != nil {
-		return err
+// scanFiles waits for the lists in files, which can still be downloading and can be false.
+func (s *listScan) scanFiles(ctx context.Context, files fs.FS) (err error) {
+	var lists Lists
+	if !s.OmitsInputs {
+		lists.Inputs, err = openList(files, protocol.InputsFile, protocol.SubmissionIDSize, s.header.InputCount, s.header.InputRoot)
 	}
-	outputs, err := openList(files, protocol.OutputsFile, protocol.PayloadSize, s.header.InputCount,
-		s.header.OutputRoot)
+	if !s.OmitsOutputs && err == nil {
+		lists.Outputs, err = openList(files, protocol.OutputsFile, protocol.PayloadSize, s.header.InputCount, s.header.OutputRoot)
+	}
 	if err != nil {
 		return err
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if !s.isDone {
-		err = s.scan(ctx, Lists{inputs, outputs})
+		err = s.Read(ctx, lists)
 		s.isDone = err == nil
 	}
 	return err

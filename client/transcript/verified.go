@@ -34,28 +34,36 @@ func (f *Fetcher) FetchVerifiedOutputs(ctx context.Context, header protocol.Head
 	return verifiedOutputs{records, transcript.Configuration}, err
 }
 
-// ScanVerifiedRound verifies a transcript of header, and has scanLists succeed once, if possible meanwhile.
+// ScanVerifiedRound verifies a transcript of header, and has each of scans succeed once, if possible meanwhile.
 func (f *Fetcher) ScanVerifiedRound(
-	ctx context.Context, header protocol.Header, scanLists ScanFunc,
+	ctx context.Context, header protocol.Header, scans []Scan,
 ) (*protocol.Configuration, error) {
-	scan := &listScan{header: header, scan: scanLists}
-	transcript, err := f.fetchValidTranscript(ctx, header, scan)
+	var pending []*listScan
+	for _, scan := range scans {
+		pending = append(pending, &listScan{Scan: scan, header: header})
+	}
+	transcript, err := f.fetchValidTranscript(ctx, header, pending)
 	if err != nil {
 		return nil, err
 	}
 	defer transcript.Close()
-	return transcript.Configuration, scan.finishScan(ctx, transcript)
+	for _, scan := range pending {
+		if err := scan.finishScan(ctx, transcript); err != nil {
+			return nil, err
+		}
+	}
+	return transcript.Configuration, nil
 }
 
-// fetchValidTranscript prefers Options.Mirror to the operators. scan can be nil.
+// fetchValidTranscript prefers Options.Mirror to the operators.
 func (f *Fetcher) fetchValidTranscript(
-	ctx context.Context, header protocol.Header, scan *listScan,
+	ctx context.Context, header protocol.Header, scans []*listScan,
 ) (transcript *Transcript, err error) {
 	var fromOperators, fromMirror *Transcript
 	askOperators := func(ctx context.Context) (_ *Transcript, err error) {
 		// Unlike in VerifyRound, files that miss their signed hashes stay an outage: a proxy on the path can cause
 		// that at every operator.
-		options := ExportOptions{OnRejection: f.rosters.ReportRetry, Pool: f.pool, scan: scan}
+		options := ExportOptions{OnRejection: f.rosters.ReportRetry, Pool: f.pool, scans: scans}
 		fromOperators, err = f.verifyDownload(options, func(e *export) error { return e.saveAnyOffer(ctx, header) })
 		if err != nil && !fetch.IsLocalFailure(err) {
 			err = fmt.Errorf("no valid transcript: %w", err)
@@ -70,7 +78,7 @@ func (f *Fetcher) fetchValidTranscript(
 		if !errors.Is(err, fetch.ErrUnreachable) { // The top directory can hold another network's round of that number.
 			location = wire.FormatRoundLocation(location, header.Round)
 			fromMirror, err = f.verifyLocation(ctx, f.mirror.HTTPClient, location, &header,
-				ExportOptions{Pool: f.pool, scan: scan})
+				ExportOptions{Pool: f.pool, scans: scans})
 		}
 		if err != nil && !fetch.IsLocalFailure(err) && ctx.Err() == nil {
 			f.rosters.ReportRetry(fmt.Errorf("the mirror has no valid transcript of round %d, so the operators are asked: %w", header.Round, err))

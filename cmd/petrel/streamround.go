@@ -74,7 +74,7 @@ func streamRound(ctx context.Context, command *cobra.Command, request streamRequ
 	if err := cmp.Or(petrel.AdoptAmendments(&request.Amendments), petrel.VerifyHeader(request.Header)); err != nil {
 		return markUsageError(err)
 	}
-	if err = petrel.ScanVerifiedRound(ctx, stream.header, stream.writeRanges); err == nil {
+	if err = petrel.ScanVerifiedRound(ctx, stream.header, transcript.Scan{Read: stream.writeRanges}); err == nil {
 		return stream.writeMessage(map[string]any{"type": "valid", "header_hash": stream.header.Hash()}, nil)
 	}
 	failure := streamFailure{"failure", describeFailure(command, err), failover.HasAbsentOperator(err)}

@@ -61,13 +61,19 @@ func (s unguardedStore) StageRange(
 ) (unchargedIDs []protocol.SubmissionID, err error) {
 	ids := encodeIDs(staged.InputIDs)
 	err = s.runBulkUpdate(ctx, func(tx *sql.Tx) error {
+		if len(staged.Payloads) > 0 {
+			if err := insertOutputRange(ctx, tx, staged); err != nil {
+				return err
+			}
+		}
+		if len(staged.InputIDs) == 0 {
+			return nil
+		}
 		_, err := tx.ExecContext(ctx,
 			"INSERT INTO petrel_staged_inputs VALUES ($1, $2, $3, 0, $4), ($1, $5, $3, 0, '') ON CONFLICT DO NOTHING",
 			staged.Header.Round, staged.Header.Hash().String(), staged.FirstIndex, ids,
 			formatMarkerKey(staged.Header, staged.StagingID))
 		if err != nil {
-			return err
-		} else if err := insertOutputRange(ctx, tx, staged); err != nil {
 			return err
 		}
 		var chargedCount int
