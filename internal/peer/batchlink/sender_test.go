@@ -109,12 +109,14 @@ func TestFramesFollowTheWeightsAndAvoidABacklog(t *testing.T) {
 		go sender.MaintainRoutes()
 		countFrames := func() int {
 			time.Sleep(maxRouteAge)
+			synctest.Wait()
 			clear(p.frameCounts)
 			for range 100 {
 				sender.Broadcast([]byte{1})
 				synctest.Wait()
 			}
 			time.Sleep(time.Second)
+			synctest.Wait()
 			return p.frameCounts["a:1"]
 		}
 		layout.SetBalance(pool.Balance{Weights: pool.NewWeights([]int{1, 4})})
@@ -122,6 +124,7 @@ func TestFramesFollowTheWeightsAndAvoidABacklog(t *testing.T) {
 			t.Errorf("the worker with a fifth of the weight got %d of 100 frames", count)
 		}
 		layout.SetBalance(pool.Balance{})
+		synctest.Wait()
 		p.slowAddress = "a:1"
 		if count := countFrames(); count > 15 {
 			t.Errorf("the worker that took no frame was sent %d of 100, expected at most 15", count)
