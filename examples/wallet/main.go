@@ -11,7 +11,7 @@
 //
 // The back end cannot read a payload, so it cannot check an amount in it. With
 // -token-keys, a blindly issued token in the payload proves the amount. Without,
-// every withdrawal is worth one coin. docs/integration.md walks through the code.
+// every withdrawal is worth one coin. docs/integration-go.md walks through the code.
 package main
 
 import (

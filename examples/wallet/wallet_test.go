@@ -299,14 +299,14 @@ func TestGuideQuotesTheExamples(t *testing.T) {
 	for _, path := range requireValue(filepath.Glob("../*/*.go")) {
 		source.WriteString(collapseSpace(requireValue(os.ReadFile(path))))
 	}
-	guide := requireValue(os.ReadFile(filepath.Join(repositoryDirectory, "docs/integration.md")))
+	guide := requireValue(os.ReadFile(filepath.Join(repositoryDirectory, "docs/integration-go.md")))
 	snippets := regexp.MustCompile("(?s)```go\n(.*?)```").FindAllSubmatch(guide, -1)
 	if len(snippets) == 0 {
-		t.Error("docs/integration.md has no Go snippet")
+		t.Error("docs/integration-go.md has no Go snippet")
 	}
 	for _, snippet := range snippets {
 		if !strings.Contains(source.String(), collapseSpace(snippet[1])) {
-			t.Errorf("docs/integration.md has a snippet that is not in the examples:\n%s", snippet[1])
+			t.Errorf("docs/integration-go.md has a snippet that is not in the examples:\n%s", snippet[1])
 		}
 	}
 }

@@ -66,19 +66,19 @@ test("the package works in an empty project", async (t) => {
   const publishedLines = ["receipt for 1-HASH", "published in round 1"];
   await t.test("the README", async (t) => runSnippets(t, await startProjectNetwork(t), "sdk/typescript/README.md", publishedLines));
   await t.test("the integration guide", async (t) => {
-    await runSnippets(t, await startProjectNetwork(t), "docs/integration.md", [...publishedLines, "paid output HASH:1:0"]);
+    await runSnippets(t, await startProjectNetwork(t), "docs/integration-typescript.md", [...publishedLines, "paid output HASH:1:0"]);
   });
   await t.test("the integration guide's refund", async (t) => {
     const net = await startProjectNetwork(t);
     net.setFault(limitToPaths(/submissions$/, refuseWith(410, "expired")));
-    await runSnippets(t, net, "docs/integration.md", ["no receipt: expired", "expired", "refunded; balance 1"]);
+    await runSnippets(t, net, "docs/integration-typescript.md", ["no receipt: expired", "expired", "refunded; balance 1"]);
   });
   await t.test("the integration guide's refund of a label after the final round", async (t) => {
     const net = await startProjectNetwork(t);
     const offsetMs = 4000 * net.network.round_duration_seconds; // Label 5 is open while round 1 is still unpublished.
     net.setClockOffset(offsetMs);
     net.setFault(limitToPaths(/submissions$/, refuseWith(410, "expired")));
-    await runSnippets(t, net, "docs/integration.md", ["no receipt: expired", "expired", "refunded; balance 1"], {
+    await runSnippets(t, net, "docs/integration-typescript.md", ["no receipt: expired", "expired", "refunded; balance 1"], {
       prelude: `Date.now = () => new Date().getTime() + ${offsetMs};`,
       amendmentsByRound: [[{ final_round: 4 }], [], [], [], []],
     });
