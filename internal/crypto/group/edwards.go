@@ -8,12 +8,14 @@ import "petrel.example/petrel/internal/crypto/field"
 // VarTimeSumEdwardsPoints returns the sum of scalars[i] times point i of encodings. The points and
 // the result are encoded as in RFC 8032, section 5.1.2. As ZIP-215 requires, y may be unreduced,
 // and x = 0 may have either sign. isValid is false if an encoding is not on the curve.
+// It panics unless the scalars are below 2^ShortScalarBits, because the digits of a full
+// scalar hold only modulo the group order, which these points need not have.
 func VarTimeSumEdwardsPoints(encodings []byte, scalars []Scalar) (sum [PointSize]byte, isValid bool) {
 	var points Matrix
 	if !points.decodeEdwards(encodings) {
 		return sum, false
 	}
-	a := NewAccumulator(1, max(1, getMaxBitLength(scalars)), len(scalars))
+	a := NewAccumulator(1, ShortScalarBits, len(scalars))
 	a.IsPublic = true
 	a.VarTimeAdd(&points, scalars)
 	a.flushRows()

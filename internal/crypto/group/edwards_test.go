@@ -36,3 +36,11 @@ func TestEdwardsSumMatchesLibrary(t *testing.T) {
 		t.Errorf("the sum of %d points is %x, expected %x", len(scalars), actual, total.Bytes())
 	}
 }
+
+// The digits of a full scalar can exceed it by the group order, which changes the multiple of a point of order 2.
+func TestEdwardsSumRefusesAFullScalar(t *testing.T) {
+	orderTwo := slices.Concat([]byte{0xec}, bytes.Repeat([]byte{0xff}, PointSize-2), []byte{0x7f})
+	defer func() { _ = recover() }()
+	sum, _ := VarTimeSumEdwardsPoints(orderTwo, []Scalar{*new(Scalar).Negate(newPowerOfTwo(0))})
+	t.Errorf("an even multiple of the point of order 2 is %x, expected a panic", sum)
+}
