@@ -93,10 +93,15 @@ func (s sampler) drawPoints(count int) []*Point {
 	return points
 }
 
-// drawMatrix returns points and a matrix of random representatives of them: each
-// has a random point of order dividing 4 added, and half of the matrices have z != 1.
+// drawMatrix returns points and their result of drawRepresentatives.
 func (s sampler) drawMatrix(rowCount, columnCount int) (*Matrix, []*Point) {
-	m, points := new(Matrix), s.drawPoints(rowCount*columnCount)
+	points := s.drawPoints(rowCount * columnCount)
+	return s.drawRepresentatives(points, columnCount), points
+}
+
+// drawRepresentatives adds a random point of order dividing 4 to each of points. Half of its matrices have z != 1.
+func (s sampler) drawRepresentatives(points []*Point, columnCount int) *Matrix {
+	m := new(Matrix)
 	m.SetPoints(points, columnCount)
 	m.isAffine = s.IntN(2) == 0
 	for i := range m.packs {
@@ -116,7 +121,7 @@ func (s sampler) drawMatrix(rowCount, columnCount int) (*Matrix, []*Point) {
 			}
 		}
 	}
-	return m, points
+	return m
 }
 
 func encodeMatrix(m *Matrix) []byte {

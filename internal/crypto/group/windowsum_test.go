@@ -2,7 +2,10 @@ package group
 
 import (
 	"slices"
+	"sort"
 	"testing"
+
+	"github.com/gtank/ristretto255"
 )
 
 func planDigits(scalars []Scalar, scalarBits int) (digits *DigitTable, isPlanned bool) {
@@ -80,5 +83,31 @@ func TestOnlySkewedScalarsHaveNoPlan(t *testing.T) {
 				t.Errorf("%d equal scalars of %d bits have a plan", rowCount, scalarBits)
 			}
 		}
+	}
+}
+
+// One column has equal points, one opposite points, and one only points of small order. As many scalars
+// are equal as a plan permits, so that single buckets get an addition in every batch.
+func TestWindowSumsOfChosenPointsAndScalars(t *testing.T) {
+	const rowCount, columnCount = 1500, 3
+	s := newSampler(t)
+	base, neutral := ristretto255.NewGeneratorElement(), ristretto255.NewIdentityElement()
+	points := slices.Repeat([]*Point{base, base, neutral, base, ristretto255.NewIdentityElement().Negate(base), neutral}, rowCount/2)
+	uniform := s.drawUniformScalars(rowCount, FullScalarBits)
+	for _, repeated := range []Scalar{{}, *newPowerOfTwo(252), *new(Scalar).Negate(newPowerOfTwo(0)), uniform[0]} {
+		replaceScalars := func(count int) []Scalar {
+			return slices.Concat(slices.Repeat([]Scalar{repeated}, count), uniform[count:])
+		}
+		equalCount := sort.Search(rowCount, func(count int) bool {
+			_, isPlanned := planDigits(replaceScalars(count+1), FullScalarBits)
+			return !isPlanned
+		})
+		scalars := replaceScalars(equalCount)
+		digits, _ := planDigits(scalars, FullScalarBits)
+		sums := sumWindows(s.drawRepresentatives(points, columnCount), digits, NewBucketOffsets())
+		if sums == nil || equalCount < 32 {
+			t.Fatalf("an addition failed, or the plan permits only %d scalars %x", equalCount, repeated.Bytes())
+		}
+		checkSums(t, sums, sumRowsWithLibrary(points, scalars, columnCount))
 	}
 }

@@ -116,6 +116,19 @@ func TestUniformScalarsNeedNoFallback(t *testing.T) {
 	}
 }
 
+// Both streams have partial sums when the last segment turns out to need complete additions.
+func TestLateFallbackCountsNoRowTwice(t *testing.T) {
+	seed := fiatshamir.NewRandomSeed()
+	scalars := seed.DeriveWeights(2*group.MaxTableRowCount + 1)
+	copy(scalars[len(scalars)-1000:], slices.Repeat(scalars[:1], 1000))
+	column, expected := drawColumn(scalars)
+	sums, err := VarTimeSumColumns(t.Context(), []ColumnReader{column}, []partition.Interval{{End: len(scalars)}}, group.ShortScalarBits,
+		func(target []group.Scalar, start int) { copy(target, scalars[start:]) })
+	if err != nil || sums[0].Equal(expected) != 1 {
+		t.Errorf("the sum is wrong, or failed with %v", err)
+	}
+}
+
 // Equal scalars select the same buckets, which leaves one addition for each window in a batch.
 func TestEqualScalars(t *testing.T) {
 	one := batch.NewScalar(1)
