@@ -44,8 +44,8 @@ type Announcement struct {
 	ID        LayoutID
 	Endpoints []Endpoint // In the order of their ranges.
 	// Only Layout.Announce sets these. Workers at less than their full speed have smaller ranges.
-	NextWeights  Weights            `cbor:",omitempty"`
-	RoundWeights map[uint64]Weights `cbor:",omitempty"`
+	NextWeights   Weights            `cbor:",omitempty"`
+	RoundBalances map[uint64]Balance `cbor:",omitempty"`
 }
 
 // IsSingleProcess reports whether the coordinator's own process is the only worker.

@@ -8,7 +8,7 @@ import (
 	"petrel.example/petrel/internal/crypto/partition"
 )
 
-// fixedRoundCount is the number of rounds whose weights a layout keeps. It exceeds the rounds that can run at once.
+// fixedRoundCount is the number of rounds whose balance a layout keeps. It exceeds the rounds that can run at once.
 const fixedRoundCount = 32
 
 // Weights has each worker's share of the rows, from 1 to partition.MaxWeight. It has one rune for each, and so is comparable.
@@ -59,9 +59,19 @@ func (a Announcement) GetNominalWeights() Weights {
 // GetNextWeights returns the likely weights of a round that had not started at the time of a.
 func (a Announcement) GetNextWeights() Weights { return cmp.Or(a.NextWeights, a.GetNominalWeights()) }
 
-// GetWeights returns the weights of round, if it had started at the time of a, and otherwise the likely ones.
-func (a Announcement) GetWeights(round uint64) Weights {
-	return cmp.Or(a.RoundWeights[round], a.GetNextWeights())
+// GetWeights returns the weights of rowCount rows in round, if that had started at the time of a, and otherwise the likely ones.
+func (a Announcement) GetWeights(round uint64, rowCount int) Weights {
+	if balance, hasStarted := a.RoundBalances[round]; hasStarted {
+		return a.selectWeights(balance, rowCount)
+	}
+	return a.GetNextWeights()
+}
+
+func (a Announcement) selectWeights(balance Balance, rowCount int) Weights {
+	if balance.Weights != "" && rowCount <= balance.MaxRowCount {
+		return balance.Weights
+	}
+	return a.GetNominalWeights()
 }
 
 // Balance is how the rows should be divided among workers with their present speeds.
@@ -73,9 +83,9 @@ type Balance struct {
 
 // balancer holds the weights of a layout. Only the coordinator's has those of rounds.
 type balancer struct {
-	mutex        sync.Mutex
-	balance      Balance
-	roundWeights map[uint64]Weights
+	mutex         sync.Mutex
+	balance       Balance
+	roundBalances map[uint64]Balance
 }
 
 // SetBalance changes the weights of the rounds that have not started.
@@ -89,29 +99,23 @@ func (l *Layout) SetBalance(balance Balance) {
 func (l *Layout) PredictWeights(rowCount int) Weights {
 	l.balancer.mutex.Lock()
 	defer l.balancer.mutex.Unlock()
-	return l.predictWeights(rowCount)
+	return l.selectWeights(l.balancer.balance, rowCount)
 }
 
-func (l *Layout) predictWeights(rowCount int) Weights {
-	if balance := l.balancer.balance; balance.Weights != "" && rowCount <= balance.MaxRowCount {
-		return balance.Weights
-	}
-	return l.GetNominalWeights()
-}
-
-// FixWeights returns the weights of round, which has rowCount rows. All calls for one round return those of the first.
+// FixWeights returns the weights of rowCount rows in round. All calls for one round use the balance of the first.
+// rowCount can differ between them, because a round opens its proposed input set before the decided one.
 func (l *Layout) FixWeights(round uint64, rowCount int) Weights {
 	b := &l.balancer
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	if b.roundWeights == nil {
-		b.roundWeights = map[uint64]Weights{}
+	if b.roundBalances == nil {
+		b.roundBalances = map[uint64]Balance{}
 	}
-	if b.roundWeights[round] == "" {
-		maps.DeleteFunc(b.roundWeights, func(earlier uint64, _ Weights) bool { return earlier+fixedRoundCount <= round })
-		b.roundWeights[round] = l.predictWeights(rowCount)
+	if _, isFixed := b.roundBalances[round]; !isFixed {
+		maps.DeleteFunc(b.roundBalances, func(earlier uint64, _ Balance) bool { return earlier+fixedRoundCount <= round })
+		b.roundBalances[round] = b.balance
 	}
-	return b.roundWeights[round]
+	return l.selectWeights(b.roundBalances[round], rowCount)
 }
 
 // Announce returns the announcement of l with its present weights.
@@ -120,7 +124,7 @@ func (l *Layout) Announce() Announcement {
 	defer l.balancer.mutex.Unlock()
 	announcement := l.Announcement
 	if len(l.Endpoints) > 1 {
-		announcement.NextWeights, announcement.RoundWeights = l.balancer.balance.Weights, maps.Clone(l.balancer.roundWeights)
+		announcement.NextWeights, announcement.RoundBalances = l.balancer.balance.Weights, maps.Clone(l.balancer.roundBalances)
 	}
 	return announcement
 }

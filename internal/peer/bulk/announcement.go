@@ -1,10 +1,10 @@
 package bulk
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
-	"maps"
 	"net"
 	"slices"
 
@@ -48,7 +48,11 @@ func decodeAnnouncement(reader io.Reader) (announcement pool.Announcement, err e
 			return announcement, fmt.Errorf("address %.80q, expected HOST:PORT", endpoint.Address)
 		}
 	}
-	for _, weights := range append(slices.Collect(maps.Values(announcement.RoundWeights)), announcement.GetNextWeights()) {
+	allWeights := []pool.Weights{announcement.GetNextWeights()}
+	for _, balance := range announcement.RoundBalances {
+		allWeights = append(allWeights, cmp.Or(balance.Weights, announcement.GetNominalWeights()))
+	}
+	for _, weights := range allWeights {
 		if values := weights.List(); len(values) != len(announcement.Endpoints) || slices.ContainsFunc(values, isInvalidWeight) {
 			return announcement, fmt.Errorf("weights %.80q, expected one from 1 to %d for each endpoint", weights, partition.MaxWeight)
 		}

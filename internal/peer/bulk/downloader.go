@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"slices"
 	"sync"
 	"time"
 
@@ -84,8 +85,8 @@ func (d *Downloader) Download(ctx context.Context, file *File, request Request) 
 		}
 		current, fetchErr := d.FetchAnnouncement(ctx, request.Peer)
 		canResume := file.GetHeldSize() == heldSize
-		if round := request.Name.Round; fetchErr == nil && isSameLayout(current, announcement) {
-			canResume = current.GetWeights(round) != announcement.GetWeights(round)
+		if fetchErr == nil && isSameLayout(current, announcement) {
+			canResume = !slices.EqualFunc(request.Locate(current), request.Locate(announcement), slices.Equal)
 		}
 		if fetchErr != nil || !canResume {
 			return errors.Join(err, fetchErr)

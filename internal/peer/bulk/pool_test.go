@@ -30,7 +30,7 @@ const (
 )
 
 func locateList(announcement pool.Announcement) (ranges []extent.Set) {
-	rows := announcement.GetWeights(testName.Round).GetPartition(listRowCount)
+	rows := announcement.GetWeights(testName.Round, listRowCount).GetPartition(listRowCount)
 	for index := range rows.CountRanges() {
 		ranges = append(ranges, rows.LocateColumns(index, listColumnCount, 32))
 	}
@@ -220,7 +220,7 @@ func TestDownloadFollowsTheWeightsOfItsRound(t *testing.T) {
 
 func TestAnnouncementNeedsAValidWeightForEachEndpoint(t *testing.T) {
 	for _, weights := range []pool.Weights{"\x01", "\x01\x00", "\x01\u0100", "\x01\x01\x01"} {
-		for _, announcement := range []pool.Announcement{{NextWeights: weights}, {RoundWeights: map[uint64]pool.Weights{7: weights}}} {
+		for _, announcement := range []pool.Announcement{{NextWeights: weights}, {RoundBalances: map[uint64]pool.Balance{7: {Weights: weights}}}} {
 			announcement.Endpoints = []pool.Endpoint{{Address: "a:1", Weight: 1}, {Address: "b:1", Weight: 1}}
 			_, err := decodeAnnouncement(bytes.NewReader(cryptotest.Must(cbor.Marshal(announcement))))
 			if !strings.Contains(fmt.Sprint(err), "for each endpoint") {

@@ -85,10 +85,10 @@ func TestRoundKeepsItsWeightsAndFitsEveryWorker(t *testing.T) {
 		t.Errorf("the fast worker has %d rows of the largest round, expected its limit of 2,000,000", count)
 	}
 	if layout.FixWeights(1, balance.MaxRowCount) != balance.Weights || layout.FixWeights(2, balance.MaxRowCount+1) != nominal {
-		t.Errorf("the weights are %v, expected those of the balance in round 1 only", layout.Announce().RoundWeights)
+		t.Errorf("the weights are %v, expected those of the balance in round 1 only", layout.Announce().RoundBalances)
 	}
 	layout.SetBalance(pool.Balance{})
-	if layout.FixWeights(1, 1) != balance.Weights || layout.Announce().GetWeights(1) != balance.Weights {
+	if layout.FixWeights(1, 1) != balance.Weights || layout.Announce().GetWeights(1, 1) != balance.Weights {
 		t.Error("a later balance changed the weights of a started round")
 	}
 }

@@ -57,7 +57,7 @@ func (t rangeTask) fetchFile(ctx context.Context, request fetchRequest) (pool.Em
 		Name:        GetFileName(t.number, name),
 		Connections: bulk.MultiSourceConnections,
 		Locate: func(source pool.Announcement) []extent.Set {
-			return LocateFile(name, source.GetWeights(t.number).GetPartition(t.part.RowCount))
+			return LocateFile(name, source.GetWeights(t.number, t.part.RowCount).GetPartition(t.part.RowCount))
 		},
 		ReportProgress: func(int64) { fetch.hasProgress.Store(true) },
 	}

@@ -121,7 +121,7 @@ func (c *cluster) startPoolShareDownloads(last roundrecord.Stage, sharers []int)
 			request := bulk.Request{
 				Peer: sharer, Name: mixer.GetFileName(1, name), Connections: bulk.ConnectionRange{Count: 1},
 				Locate: func(source pool.Announcement) []extent.Set {
-					return mixer.LocateFile(name, source.GetWeights(1).GetPartition(last.RowCount))
+					return mixer.LocateFile(name, source.GetWeights(1, last.RowCount).GetPartition(last.RowCount))
 				},
 				ReportProgress: func(size int64) { byteCount.Add(size) },
 			}
