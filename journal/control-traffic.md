@@ -66,6 +66,7 @@ The agreement sends each peer a quorum of closes twice a second, and every opera
 
 The machines repeat because they cannot know what a broken connection has lost. A connection knows what it has carried, and a new one starts empty. Both ends keep its last 512 KiB of frames.
 Only whole frames match, so the objection to a compressor does not apply. A liar could have 128 kB decoded for four bytes, so references yield at most 4 MiB a second.
+At first a history stayed full for the life of its connection, and `TestSustainedOverload` found 2.7 MB of old frames in an idle operator. The sender now empties it every 10 s, so one repetition in twenty is sent whole.
 
 | Operators and cores | Build | Round, s | Received, MB | With 9 operators, MB | Exponent |
 |---|---|---|---|---|---|

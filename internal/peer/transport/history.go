@@ -7,6 +7,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"hash/maphash"
+	"time"
 
 	"golang.org/x/time/rate"
 )
@@ -20,6 +21,10 @@ const (
 	// referenceFlag, in the position of a frame's length, marks the number of frames that
 	// the history has gained since the repeated one.
 	referenceFlag = 1 << 31
+	// resetMarker, in the same position, empties the history. The sender writes it every historyLifetime,
+	// so that a connection does not keep the memory of its busiest period.
+	resetMarker     = 1<<32 - 1
+	historyLifetime = 10 * time.Second
 	// A history holds frames of these sizes, up to historyCapacity bytes.
 	minHistoryFrameSize, maxHistoryFrameSize = 48, 128 << 10
 	historyCapacity                          = 512 << 10
@@ -62,14 +67,19 @@ type historyWriter struct {
 	seed maphash.Seed
 	// addedCounts holds, by the hash of each frame, addedCount just after it.
 	addedCounts map[uint64]uint64
+	resetTime   time.Time
 }
 
 func newHistoryWriter() *historyWriter {
-	return &historyWriter{seed: maphash.MakeSeed(), addedCounts: map[uint64]uint64{}}
+	return &historyWriter{seed: maphash.MakeSeed(), addedCounts: map[uint64]uint64{}, resetTime: time.Now()}
 }
 
 // bufferFrame is the function of that name, with references.
 func (w *historyWriter) bufferFrame(writer *bufio.Writer, frame []byte) {
+	if time.Since(w.resetTime) >= historyLifetime {
+		*w = *newHistoryWriter()
+		writer.Write(binary.BigEndian.AppendUint32(writer.AvailableBuffer(), resetMarker))
+	}
 	if fitsHistory(frame) {
 		hash := maphash.Bytes(w.seed, frame)
 		if distance := w.addedCount - w.addedCounts[hash]; bytes.Equal(w.findFrame(distance), frame) {
@@ -96,6 +106,11 @@ func newHistoryReader(ctx context.Context) *historyReader {
 // readFrame is the function of that name, with references.
 func (r *historyReader) readFrame(reader *bufio.Reader, limit uint32) ([]byte, error) {
 	prefix, err := reader.Peek(4)
+	if err == nil && binary.BigEndian.Uint32(prefix) == resetMarker {
+		r.frameHistory = frameHistory{}
+		reader.Discard(len(prefix)) // They are buffered.
+		prefix, err = reader.Peek(4)
+	}
 	if err != nil {
 		return nil, err
 	}

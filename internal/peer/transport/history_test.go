@@ -35,6 +35,33 @@ func TestHistoryDeliversEveryFrameUnchanged(t *testing.T) {
 	})
 }
 
+func TestHistoryReleasesItsFramesAfterItsLifetime(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var connection bytes.Buffer
+		writer, reader := bufio.NewWriter(&connection), bufio.NewReader(&connection)
+		sender, receiver := newHistoryWriter(), newHistoryReader(t.Context())
+		transfer := func(expectedFrameCount int, frames ...[]byte) {
+			t.Helper()
+			for _, frame := range frames {
+				sender.bufferFrame(writer, frame)
+				writer.Flush()
+				if received, err := receiver.readFrame(reader, MaxFrameSize); err != nil || !bytes.Equal(received, frame) {
+					t.Fatalf("received %q and error %v, expected %q", received, err, frame)
+				}
+			}
+			if len(sender.frames) != expectedFrameCount || len(receiver.frames) != expectedFrameCount {
+				t.Fatalf("the sender holds %d frames and the receiver %d, expected %d", len(sender.frames), len(receiver.frames), expectedFrameCount)
+			}
+		}
+		first, second := bytes.Repeat([]byte("a"), 100), bytes.Repeat([]byte("b"), 100)
+		transfer(2, first, second, first)
+		time.Sleep(historyLifetime)
+		transfer(1, second, second)
+		time.Sleep(historyLifetime)
+		transfer(0, nil)
+	})
+}
+
 func TestRepeatedControlFramesCrossTheLinkOnce(t *testing.T) {
 	t.Parallel()
 	const frameSize, repeatCount = 50_000, 40
