@@ -41,10 +41,12 @@ A failure costs most while the operator's proof is signed, and no peer has all i
 
 | Worst moment that we found | Goal | Before | With 1 | With 1 to 3 | With all |
 |---|---|---|---|---|---|
-| A worker dies | 64.5 | 73.7 | 68.9 | 63.4 | 63.4 |
-| A worker freezes, and is lost after 5 s | 64.5 | 77.1 | | | 67.6 |
+| A worker dies | 64.5 | 73.7 | 68.9 | 63.4 | 63.6 |
+| A worker freezes, and is lost after 5 s | 64.5 | 77.1 | | | 68.2 |
 | A region is lost, and a fourth operator freezes | 70 | 63.9 | 64.0 | 63.9 | 63.9 |
-| Four operators freeze in turn | 120 | 140.0 | 139.9 | 133.4 | 126.7 |
+| Four operators freeze in turn | 120 | 140.0 | 139.9 | 133.4 | 128.1 |
+
+The last column is the slowest of about 60 moments and positions, and the others of fewer.
 
 **Two goals are missed.** The frozen worker costs the pool's timeout of 5 s on top of a dead one. Each of four freezes costs 21 s: 1.5 s to notice it, 11 s of shuffles, and 8 s of proofs.
 A list needs 5.6 s on the model's links, and every proof depends on the whole chain.
@@ -89,6 +91,24 @@ An operator that the diagnosis finds slow was also awaited for 2.5 s as if it ha
 
 In that real round, the diagnosis began 45 s after the last event. It waits for two list times, so the probes had measured about 40 MB/s, and the step was 22 s in place of the model's 7.3 s. That is inferred, since no log has the rate.
 Every allowance and budget was then three times as long. We did not raise the rate from the round's own transfers: a shorter step also makes receivers complain about a worker on a busy host, and we had no machines to weigh the two.
+
+## A slow combiner
+
+In a real round of 98 s, one operator needed 32 s for its proof, against 10 s. The others combined their slices in 2.4 to 4.6 s, and then waited 15 s for its slice, because a slice was late only after a step.
+An operator that gives up on a slice combines it for itself, and still takes the original if that comes first. The table has one operator with fewer of its cores from 14 s on. Slow probes give the long step, as on real machines.
+
+| Case | A step (before) | As long again as most slices took (chosen) | 2 s |
+|---|---|---|---|
+| Healthy; hosts that differ by 1.5 | 44.2; 55.8 | 44.2; 55.8 | 44.2; 56.2 |
+| 5/8 of its cores | 51.2 | 51.6 | 49.9 |
+| 3/8 | 60.3 | 58.5 | 54.7 |
+| 3/8, with the long step | 70.5 | 58.4 | 54.8 |
+| 1/5, with the long step | 106.9 | 79.6 | 75.9 |
+| 3/8 and a lost region, with the long step | 67.6 | 59.1 | 53.3 |
+| 3/8 and four operators down, with the long step | 76.6 | 76.6 | 76.6 |
+
+A fixed 2 s is faster in the model. But healthy real combiners differ by that much, and each needless takeover makes every operator fetch five shares and verify their proofs.
+The chosen rule has not run on real machines.
 
 ## Liars in large rounds
 

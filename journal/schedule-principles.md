@@ -130,3 +130,5 @@ Among the drawn plans, no family's mean rose by over 2.2%. None of the 36 plans 
 | Not found | 2, with liars | 1.14, 1.44 | |
 
 One drawn plan of `moving-beside-outage` misses the deadline with both schedules and all six seeds. Three operators are down, and one of the other six restarts every 4.6 s, so that each process has passed its release wait for only its last 3 s. That is [an open bug](bugs/alternating-restarts-block-release.md).
+
+The seeds 0 to 14,999 passed on commit 5dde41a6, and so did all stored plans and scenarios.

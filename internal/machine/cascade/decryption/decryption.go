@@ -6,6 +6,7 @@ import (
 	"cmp"
 	"crypto/sha256"
 	"slices"
+	"time"
 
 	"petrel.example/petrel/internal/crypto/decrypt"
 	"petrel.example/petrel/internal/machine"
@@ -20,6 +21,9 @@ import (
 	"petrel.example/petrel/internal/roundrecord"
 	"petrel.example/petrel/protocol"
 )
+
+// minSliceTimeout applies to an operator whose gate opens after most slices have arrived.
+const minSliceTimeout = 2 * time.Second
 
 // Round holds the parts of a round that the decryptions of its chains use.
 type Round struct {
@@ -121,7 +125,7 @@ func (d *Decryption) Plan(list job.GatedList, needsOutput bool) *job.SetMix {
 		}
 	}
 	d.areCombinersLate = d.sinceGated.GetElapsed(d.Timing.Now) > d.Timing.GetBudget() ||
-		2*len(decrypted) > len(d.slices) && d.sinceMostChecked.GetElapsed(d.Timing.Now) > d.Timing.GetTurn()
+		2*len(decrypted) > len(d.slices) && d.areLastSlicesLate()
 	if !needsOutput || len(files) < len(d.slices) {
 		return nil
 	}
@@ -139,6 +143,16 @@ func (d *Decryption) Plan(list job.GatedList, needsOutput bool) *job.SetMix {
 		return nil
 	}
 	return d.newTranscript(decrypted, files, sorted.OutputRoot)
+}
+
+// areLastSlicesLate requires that most slices are checked. A turn of a large round is several times as long as
+// combining a slice, so such a round waits only as long again as those slices have taken since the gate.
+func (d *Decryption) areLastSlicesLate() bool {
+	elapsed, timeout := d.sinceMostChecked.GetElapsed(d.Timing.Now), d.Timing.GetTurn()
+	if d.chain.RowCount >= minIdleShareRowCount {
+		timeout = min(timeout, max(d.sinceGated.GetElapsed(d.Timing.Now)-elapsed, minSliceTimeout))
+	}
+	return elapsed > timeout
 }
 
 // newTranscript returns nil if a file of the transcript is missing.
