@@ -72,4 +72,16 @@ CPU times include the processes' idle work, and are for each lookup of the opera
 | Calls every 8 ms (kept) | 88 µs | 109 to 114 µs | 56 ms |
 
 The sum is higher than for direct lookups, but the machine that the coordinator shares does less: with four workers, 88 + 56 µs in place of 245. The direct figure is twice that of the closed loop above,
-so all of these are inflated by the low rate and the busy machine. **The goal of 30,000 a second, with a round at most 5% slower, is still not measured.**
+so all of these are inflated by the low rate and the busy machine.
+
+## On 36 machines
+
+All of 30,000 lookups a second were answered, at about 45 µs of a coordinator's time each. During a round, the median was 23 ms and **the p99 447 ms, against a goal of 200 ms**. During a burst of 80,000 submissions a second,
+the p99 was 1.2 to 4.7 s. So the lookups waited, and did not lack cores. The code shows two queues:
+
+| Queue | Change |
+|---|---|
+| A response over 32 KiB waits behind the round's exchanges on the pool's LAN. | A call has at most 20 lookups in place of 256, and 64 calls may be in progress in place of 4. |
+| Every lookup took intake's lock, which a burst keeps busy. | Only an ID without a proof takes it. |
+
+Neither cause was confirmed by a measurement, and the changes were not timed at that size.

@@ -34,7 +34,7 @@ func (s *Server) serveLookup(writer http.ResponseWriter, request *http.Request) 
 	return s.writeLookup(writer, request, func(ctx context.Context, id protocol.SubmissionID) (wire.Lookup, error) {
 		return s.lookUpSubmission(id, func(round uint64, id protocol.SubmissionID) (membership, error) {
 			return s.inputIndexes.proveMembership(ctx, round, id)
-		})
+		}, s.checkCaughtUp)
 	})
 }
 
@@ -77,16 +77,32 @@ func appendProvedLookup(text []byte, lookup wire.Lookup) []byte {
 	return append(text, "]}}"...)
 }
 
-func (s *Server) lookUpSubmission(
-	id protocol.SubmissionID, proveMembership func(round uint64, id protocol.SubmissionID) (membership, error),
-) (wire.Lookup, error) {
-	lookup := wire.Lookup{SubmissionID: id, Status: wire.StatusUnknown}
-	// In this order, a submission that is published meanwhile is never reported as unknown.
-	if s.backend.IsPending(id) {
-		lookup.Status = wire.StatusPending
-	}
-	latest := s.backend.GetLatestRound()
+// proveFunc proves that id is, or is not, an input of a published round.
+type proveFunc func(round uint64, id protocol.SubmissionID) (membership, error)
 
+// lookUpSubmission asks intake only about an ID without a proof, because a burst keeps intake's lock busy.
+func (s *Server) lookUpSubmission(
+	id protocol.SubmissionID, proveMembership proveFunc, checkCaughtUp func() error,
+) (wire.Lookup, error) {
+	for {
+		latest := s.backend.GetLatestRound()
+		lookup, err := s.proveOutcome(id, latest, proveMembership)
+		if err != nil || lookup.Proof != nil {
+			return lookup, err
+		}
+		if s.backend.IsPending(id) {
+			lookup.Status = wire.StatusPending
+		}
+		// A submission that is published meanwhile must not be reported as unknown.
+		if s.backend.GetLatestRound() == latest {
+			return lookup, checkCaughtUp()
+		}
+	}
+}
+
+// proveOutcome returns no proof unless the rounds up to latest decide id.
+func (s *Server) proveOutcome(id protocol.SubmissionID, latest uint64, proveMembership proveFunc) (wire.Lookup, error) {
+	lookup := wire.Lookup{SubmissionID: id, Status: wire.StatusUnknown}
 	rounds, expiryProof := []uint64{id.Label, id.Label + 1}, &protocol.LookupProof{}
 	amendments := s.getAmendments(latest)
 	if isAfterFinalRound(amendments, id.Label) {
@@ -94,7 +110,7 @@ func (s *Server) lookUpSubmission(
 	}
 	for _, round := range rounds {
 		if round > latest {
-			return lookup, s.checkCaughtUp()
+			return lookup, nil
 		}
 		found, err := proveMembership(round, id)
 		if err != nil {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"net/http"
+	"sync"
 	"time"
 
 	"petrel.example/petrel/client/wire"
@@ -21,10 +22,14 @@ const (
 
 	// recentRoundCount is the number of latest rounds that lookupMethod covers.
 	recentRoundCount = 16
-	// A worker starts a call at most once in lookupCallInterval.
+	// A worker waits lookupCallInterval after a call that was not full.
 	lookupCallInterval = 8 * time.Millisecond
-	maxLookupCallCount = 4
-	maxLookupsPerCall  = 256
+	// maxLookupsPerCall keeps a usual response, with proofs from rounds of millions, among
+	// the LAN's small messages. A larger one would wait behind the exchanges of a round.
+	maxLookupsPerCall  = 20
+	maxLookupCallCount = 64
+	// A client may have maxClientLookupCount of the lookups in progress.
+	maxLookupCount, maxClientLookupCount = 1024, 256
 )
 
 var errNotRecent = errors.New("the round is not among the latest")
@@ -131,8 +136,9 @@ func (s *Server) answerLookups(ids []protocol.SubmissionID, answers *lookupAnswe
 		}
 		return opened[round].proveMembership(id)
 	}
+	checkCaughtUp := sync.OnceValue(s.checkCaughtUp)
 	for index, id := range ids {
-		lookup, err := s.lookUpSubmission(id, prove)
+		lookup, err := s.lookUpSubmission(id, prove, checkCaughtUp)
 		if err == nil && (lookup.Proof == nil || len(lookup.Proof.Amendments) == 0) {
 			answers.addLookup(index, lookup)
 		}
@@ -142,9 +148,8 @@ func (s *Server) answerLookups(ids []protocol.SubmissionID, answers *lookupAnswe
 // lookupBatcher is the worker's side of lookupMethod.
 type lookupBatcher struct {
 	getLayout func() *pool.Layout
-	// slots lets a client have one call's worth of the queue.
-	slots *fairness.Semaphore
-	queue chan queuedLookup
+	slots     *fairness.Semaphore
+	queue     chan queuedLookup
 }
 
 type queuedLookup struct {
@@ -153,13 +158,13 @@ type queuedLookup struct {
 }
 
 func newLookupBatcher(getLayout func() *pool.Layout) *lookupBatcher {
-	const capacity = maxLookupCallCount * maxLookupsPerCall
-	return &lookupBatcher{getLayout, fairness.NewSemaphore(maxLookupsPerCall, capacity), make(chan queuedLookup, capacity)}
+	slots := fairness.NewSemaphore(maxClientLookupCount, maxLookupCount)
+	return &lookupBatcher{getLayout, slots, make(chan queuedLookup, maxLookupCount)}
 }
 
 // run makes the calls until ctx is done.
 func (b *lookupBatcher) run(ctx context.Context) {
-	for calls := make(chan struct{}, maxLookupCallCount); ; time.Sleep(lookupCallInterval) {
+	for calls := make(chan struct{}, maxLookupCallCount); ; {
 		calls <- struct{}{}
 		var lookups []queuedLookup
 		select {
@@ -175,6 +180,9 @@ func (b *lookupBatcher) run(ctx context.Context) {
 			defer func() { <-calls }()
 			b.callCoordinator(ctx, lookups)
 		}()
+		if len(lookups) < maxLookupsPerCall {
+			time.Sleep(lookupCallInterval)
+		}
 	}
 }
 
