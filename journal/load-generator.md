@@ -62,6 +62,11 @@ Dialling remains a fifth of the time after a stall, because the client moves its
 
 The entry was profiled too, and not changed. HTTP took a fifth of a worker's time, or about 70 µs a request, of which our own handlers are less than half. That is 0.8 of 8 cores at 11,000 a second. The rest was arithmetic and page faults.
 
+## The start of a burst
+
+On 36 machines at 100,000 single submissions a second, the first 3 to 4 s had a p99 of 1.2 to 2.6 s, and the rest 0.39 to 0.5 s. We did not find the cause. Steps of one second suggest repeated SYN packets, or chains of hedges.
+`--warm-connections` opens connections before the burst, to separate their cost from the operators'. It is off by default, because clients that arrive together do open their own.
+
 ## Lookups
 
 A lookup with its proof costs a generator 82 µs, a worker about 100 µs and the coordinator about 35 µs, at 3,000 a second in a round of 5,600. So 30,000 a second take 0.3 cores on each of eight generators, and

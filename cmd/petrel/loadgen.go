@@ -60,6 +60,7 @@ rates and a --summary file. Then pass all the files to "petrel loadgen check".`,
 	flags.Float64Var(&workload.CopyShare, "copy-share", workload.CopyShare, "fraction of the requests that are also sent to a second entry")
 	flags.BoolVar(&workload.IsSingleAttempt, "single-attempt", false, "send each request to its entry once, without failover or retries")
 	flags.Float64Var(&workload.LookupRate, "lookup-rate", 0, "lookups a second beside the submissions, with their proofs checked")
+	flags.IntVar(&workload.WarmConnectionCount, "warm-connections", 0, "connections to open in the 5 s before each burst, as a load balancer has them")
 	flags.Uint64Var(&config.Seed, "seed", 0, "seed of the send times and entries (default: random)")
 	flags.DurationVar(&config.Timeout, "timeout", 5*time.Minute, "how long after the last cutoff to wait for publication, and for a download to make progress")
 	entriesPath := flags.String("entries", "", "send submissions to the workers in `FILE`, such as the entries.json of cluster init")

@@ -43,7 +43,7 @@ func TestLookupsAndSummariesOfTwoGenerators(t *testing.T) {
 	t.Parallel()
 	cluster, s := startOperatorProcesses(t, 3, 4*time.Second)
 	// Round 1 and round 2 are published first, so that random IDs have proofs.
-	commandLine := fmt.Sprintf("loadgen KEY --first-round %d --burst-rate 20 --burst-duration 2s --cutoff-margin 2s --lookup-rate 100",
+	commandLine := fmt.Sprintf("loadgen KEY --first-round %d --burst-rate 20 --burst-duration 2s --cutoff-margin 2s --lookup-rate 100 --warm-connections 10",
 		max(cluster.Network.OpenRound(time.Now()), 1)+2)
 	var histories, summaries []string
 	var generators []*backgroundProcess

@@ -199,6 +199,9 @@ func (g *generator) printProgress(format string, arguments ...any) {
 func (g *generator) sendLoad(ctx context.Context, load roundLoad, requests *errgroup.Group) (sentLoad, error) {
 	defer load.file.Close()
 	sent, reader := sentLoad{load.label, new(sync.WaitGroup), new(latencyTimeline)}, load.openReader()
+	var warmUp sync.WaitGroup
+	defer warmUp.Wait()
+	warmUp.Go(func() { g.openConnections(ctx, load.label) })
 	var maxLag, limitedTime time.Duration
 	for _, request := range load.schedule {
 		prepared := make([]preparedSubmission, request.count)

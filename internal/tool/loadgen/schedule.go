@@ -37,6 +37,9 @@ type Workload struct {
 	// IsSingleAttempt sends each request to its entry once, without failover, hedging or
 	// retries, so that the offered rate stays as given under overload.
 	IsSingleAttempt bool
+	// WarmConnectionCount is the number of connections that are opened before each burst, as a load balancer has them.
+	// It is 0 by default, because the start of a burst is then part of the measurement: see journal/load-generator.md.
+	WarmConnectionCount int
 	// LookupRate is the number of lookups a second, from the opening of the first round until
 	// BurstDuration after the publication of the last. They are spread over the entries like requests.
 	LookupRate float64
@@ -61,6 +64,8 @@ func (w Workload) Validate(network *protocol.Network) error {
 		return fmt.Errorf("burst duration %v plus cutoff margin %v exceeds the round duration %v", w.BurstDuration, w.CutoffMargin, network.RoundDuration)
 	case !(w.BaseRate*network.RoundDuration.Seconds()+w.BurstRate*w.BurstDuration.Seconds() <= protocol.MaxRoundSizeLimit):
 		return fmt.Errorf("the rates exceed %d submissions a round", protocol.MaxRoundSizeLimit)
+	case w.WarmConnectionCount < 0 || w.WarmConnectionCount > maxRunningRequests:
+		return fmt.Errorf("warm connection count %d is outside 0 to %d", w.WarmConnectionCount, maxRunningRequests)
 	case w.LookupRate > maxLookupRate:
 		return fmt.Errorf("lookup rate %v exceeds %d", w.LookupRate, maxLookupRate)
 	case w.BatchSize < 1 || w.BatchSize > MaxBatchSize:

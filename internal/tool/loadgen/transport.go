@@ -73,6 +73,9 @@ func (t *inlineTransport) RoundTrip(request *http.Request) (*http.Response, erro
 		return t.standard.RoundTrip(request)
 	}
 	ctx, address := request.Context(), net.JoinHostPort(request.URL.Hostname(), cmp.Or(request.URL.Port(), "80"))
+	if ctx.Value(newConnectionKey{}) != nil {
+		return t.sendOnNewConnection(address, request)
+	}
 	if connection := t.takeIdleConnection(address); connection != nil {
 		response, err := t.sendRequest(address, connection, request)
 		if err == nil || ctx.Err() != nil || connection.limiter.N < maxInlineResponseSize {
@@ -83,8 +86,15 @@ func (t *inlineTransport) RoundTrip(request *http.Request) (*http.Response, erro
 			request.Body, _ = request.GetBody() // The body is in memory.
 		}
 	}
+	return t.sendOnNewConnection(address, request)
+}
+
+// newConnectionKey marks the context of a request that must not use an idle connection.
+type newConnectionKey struct{}
+
+func (t *inlineTransport) sendOnNewConnection(address string, request *http.Request) (*http.Response, error) {
 	t.closeExcessConnections()
-	socket, err := (&net.Dialer{Timeout: dialTimeout}).DialContext(ctx, "tcp", address)
+	socket, err := (&net.Dialer{Timeout: dialTimeout}).DialContext(request.Context(), "tcp", address)
 	if err != nil {
 		return nil, err
 	}
