@@ -271,7 +271,9 @@ func (n *node) readPublishedRound(round uint64) (admission.PublishedRound, error
 func (n *node) run(ctx context.Context) error {
 	ticks := &tickHandler{node: n}
 	loops, ctx := errgroup.WithContext(ctx)
-	if !n.operator.membership.IsRetired { // Otherwise it has no peers, and so never resumes signing.
+	if n.operator.membership.IsRetired { // It has no peers, and so never resumes signing.
+		loops.Go(func() error { n.adoptLastHeader(); return nil })
+	} else {
 		n.transport.Start()
 		loops.Go(func() error { return n.followRoster(ctx) })
 		loops.Go(func() error { return n.exchange.Run(ctx) })

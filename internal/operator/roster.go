@@ -220,6 +220,15 @@ func (n *node) followRoster(ctx context.Context) error {
 	}
 }
 
+// adoptLastHeader lets a retired operator publish its roster's last round. It may have signed
+// that header without receiving the certificate, and hold the only honest copy of the outputs.
+func (n *node) adoptLastHeader() {
+	network, history := n.operator.network, n.operator.rosters.GetHistory()
+	header := network.ListRosterChanges()[len(network.ListRosterChangesUpTo(network.GetFirstLabel()))].Header
+	// After an error the node stops, and the next process repeats the call.
+	_ = n.loop.CallAndSync(func(r *replica.Replica) { r.AdoptLastHeader(header, history.Configuration.Amendments(header.Round)) })
+}
+
 // saveHistory stores the roster with which the next process starts, and logs the result.
 func (o *Operator) saveHistory(history rosterchange.History) error {
 	changes := history.ListFinalChanges()

@@ -23,3 +23,10 @@ func CreateRosterRecords(
 	}
 	return records, nil
 }
+
+// AdoptLastHeader appends the verified last header of this roster, if only that one is missing. amendments are those of header.
+func (p *Publisher) AdoptLastHeader(header protocol.SignedHeader, amendments []protocol.AdoptedAmendment) {
+	if header.Round == p.GetCertifiedRound()+1 && p.appendHeader(header, amendments) {
+		p.advance()
+	}
+}

@@ -201,6 +201,12 @@ func (r *Replica) HandleMessage(sender int, message machine.Message) {
 	r.advance()
 }
 
+// AdoptLastHeader is publish.Publisher.AdoptLastHeader.
+func (r *Replica) AdoptLastHeader(header protocol.SignedHeader, amendments []protocol.AdoptedAmendment) {
+	r.publisher.AdoptLastHeader(header, amendments)
+	r.advance()
+}
+
 // HandleResult implements machine.Machine.
 func (r *Replica) HandleResult(result machine.Result) {
 	r.dispatchResult(result)
