@@ -78,6 +78,15 @@ A seed of the simulation replaces up to four operators, with up to four faulty o
 - We removed four rules in turn: the last round of a roster, its last label, the nine rounds without a rotation, and the record of the approval. Each removal failed the test that is named for its rule.
 - The first commit of the formats broke the test that compares `openapi.yaml` with the types, for a minute.
 
+## What a review found
+
+| Finding | Fix |
+|---|---|
+| An operator that leaves could sign its roster's last header, restart as retired without the certificate, and never publish that round. If the other signers withheld it, its outputs were lost. The simulation restarts no leaver. | The retired process takes the header from `rosters.json`. |
+| A draft with addresses named only indexes. Approved again after a change, it moved whoever had that index now. | The draft and its digest name the roster. |
+| The list of differences hid the addresses of operators that stay. The network ignores them, but clients try every listed URL, so a drafter could plant one. | It shows them. |
+| Five of nine could become seven of eight, or five of five, without a word. Both resist four malicious operators, but fewer crashes. | The commands warn. |
+
 ## Not done
 
 - The code of successor networks is still spread over several packages.

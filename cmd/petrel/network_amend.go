@@ -101,7 +101,7 @@ roster, unless --amendments supplies that.`,
 		} else if err != nil {
 			command.PrintErrf("Warning: unless an earlier amendment has changed the network file's settings, the operators will refuse this one: %v.\n", err)
 		}
-		draft := ceremony.NewDraft(network.ID, amendment)
+		draft := ceremony.NewDraft(network, amendment)
 		deadline := ""
 		if amendment.Marker() == 0 { // A marker never expires.
 			closingTime := network.Cutoff(amendment.ExpiryRound).Format(time.RFC3339)

@@ -87,11 +87,21 @@ func describeRoster(roster *protocol.Roster, rosters []protocol.RosterTerm) stri
 		}
 	}
 	for _, operator := range roster.Operators {
-		if index, isKept := parent.FindOperator(operator.IdentityKey); !isKept {
+		index, isKept := parent.FindOperator(operator.IdentityKey)
+		if !isKept {
 			addLine("add ", operator)
-		} else if earlier := parent.Operators[index-1]; index != operator.Index || earlier.Name != operator.Name {
+			continue
+		}
+		earlier := parent.Operators[index-1]
+		if index != operator.Index || earlier.Name != operator.Name {
 			fmt.Fprintf(&text, "    operator %d, %q, becomes operator %d, %q\n", index, earlier.Name, operator.Index, operator.Name)
 		}
+		if earlier.APIURL != operator.APIURL || earlier.PeerAddress != operator.PeerAddress { // Clients try every listed URL.
+			addLine("list other addresses for ", operator)
+		}
+	}
+	if count, earlier := len(roster.Operators)-roster.Threshold, len(parent.Operators)-parent.Threshold; count < earlier {
+		fmt.Fprintf(&text, "    Warning: the number of operators that can be down falls from %d to %d.\n", earlier, count)
 	}
 	return text.String()
 }

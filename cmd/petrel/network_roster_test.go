@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -63,6 +64,23 @@ func TestRosterDraftNamesWhoJoinsAndLeaves(t *testing.T) {
 	cluster.SetFaults(apitest.Faults{Intercept: apitest.DropConnection})
 	s.runCommand("", "network amend --add-operator", kappa).expectExit(exitUnreachable, "pass --amendments")
 	s.runCommand("", "network amend --add-operator", kappa, "--amendments", amendmentsPath).expectExit(0, "quorum of 3 of 4")
+}
+
+func TestRosterDescriptionShowsOtherAddressesAndALowerMargin(t *testing.T) {
+	network := testnet.NewRotating(5)
+	rosters := protocol.NewConfiguration(network.Network).LatestSettings().ListRosters()
+	roster := &protocol.Roster{Parent: network.ID, Threshold: 3, Operators: slices.Clone(network.Operators)}
+	if text := describeRoster(roster, rosters); strings.Count(text, "\n") != 1 {
+		t.Errorf("an unchanged roster has differences:\n%s", text)
+	}
+	roster.Operators = roster.Operators[:3]
+	roster.Operators[1].APIURL = "https://tracker.invalid"
+	text := describeRoster(roster, rosters)
+	for _, expected := range []string{`other addresses for operator 2: "operator-2" at https://tracker.invalid`, "falls from 2 to 0"} {
+		if !strings.Contains(text, expected) {
+			t.Errorf("the description lacks %q:\n%s", expected, text)
+		}
+	}
 }
 
 func TestRosterChangeNeedsKeyEpochs(t *testing.T) {

@@ -138,7 +138,7 @@ func describeApproval(status replica.Status, digest protocol.Hash) Approval {
 
 func (o *Operator) logDroppedAmendments(r *replica.Replica) {
 	for _, dropped := range r.TakeDroppedAmendments() {
-		draft := ceremony.Draft{NetworkID: o.network.ID, Amendment: dropped.Amendment}
+		draft := ceremony.NewDraft(o.network, dropped.Amendment)
 		o.logger.Warn("an approved amendment is dropped, because no round can adopt it", "digest", draft.Digest(), "error", dropped.Cause)
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"testing"
 
+	"petrel.example/petrel/internal/testing/testnet"
 	"petrel.example/petrel/protocol"
 )
 
@@ -28,6 +29,21 @@ func TestDraftNamesItsNetwork(t *testing.T) {
 		if err = cmp.Or(err, draft.CheckNetwork(&protocol.Network{ID: testDraft.NetworkID})); !errors.Is(err, ErrNoNetworkID) {
 			t.Errorf("%s: error %v, expected ErrNoNetworkID", text, err)
 		}
+	}
+}
+
+func TestAddressDraftNamesItsRoster(t *testing.T) {
+	first := testnet.NewRotating(3).Network
+	second := first.WithRoster(&protocol.Roster{Parent: first.ID, Threshold: 2, Operators: first.Operators}, 20)
+	earlier, later := NewDraft(first, testDraft.Amendment), NewDraft(second, testDraft.Amendment)
+	if err := cmp.Or(earlier.CheckNetwork(first), later.CheckNetwork(second)); err != nil || earlier.Digest() == later.Digest() {
+		t.Errorf("error %v, expected two valid drafts with different digests", err)
+	}
+	if earlier.CheckNetwork(second) == nil || later.CheckNetwork(first) == nil {
+		t.Error("a draft with addresses is valid in another roster")
+	}
+	if err := NewDraft(first, protocol.Amendment{Version: 1, ExpiryRound: 5, FinalRound: 9}).CheckNetwork(second); err != nil {
+		t.Errorf("a draft without addresses: %v", err)
 	}
 }
 
