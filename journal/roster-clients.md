@@ -35,6 +35,8 @@ The design asked only to keep the longest chain. That protects the rounds from t
 | A next key with a high first label | The Go client appended it to its schedule, and would have encrypted to the thief. | The same |
 | An expiry proof by that final round | It is valid for every later label. Only the comparison with other operators stood against a refund. | The same |
 
+With that rule disabled, `TestRetiredRosterCannotRewindClient` fails for all three.
+
 A follower first stored the adopting header as the proof, which left the retired roster 16 rounds to sign. It now replaces that by the roster's last header.
 
 A header that the retired roster signs for a later round is only an invalid answer. If it were a fork, a stale server with old keys could stop every payout worker with one response. It is a fork if the client had
@@ -52,3 +54,27 @@ accepted it before it learned of the change. `petrel verify --evidence` accepts 
 
 - `GetLatestRound` returned the last round of a roster that had been replaced whole. That header names the next roster, which the client had not fetched.
 - A TypeScript client with a stored chain and no configuration asked the first roster for the latest round, and took the thief's answer. It now counts the chain's headers as verified.
+
+## Runs with real operators
+
+Five operators with rounds of 2 s rotate their key, replace two operators, rotate again, and then become six with a threshold of four. Only one of the first five stays.
+Every 0.3 to 0.5 s a new process sends one payload. Half of the `submit` processes, and all devices, have only the network file. The monitor, a mirror, `outputs` and both verifiers follow throughout.
+
+| | At first | After the changes below |
+|---|---|---|
+| Failed `submit --wait` | 9 of 589 | 0 of 472 |
+| Failed withdrawals of the example wallet | 11 of 775 | 0 of 775 |
+| Payloads printed twice, or refused and published | 0 | 0 |
+
+In the last run, the ledger ended with 776 charged, 775 paid and 1 refunded, after a kill of the payout worker. The load generator saw no violation across a change, and a p99 of 1.4 s to a receipt in the roster's first round.
+
+The fake networks had hidden the restart of all operators at once:
+
+| Fault | Change | Rejected |
+|---|---|---|
+| Every operator refused connections, and a new client treats that as final. | The listening socket stays open across the exec. | Retrying refused connections: it delays every real outage, and each SDK would need it. |
+| Then every operator was `recovering`, and a refresh asked only once. | It asks again for 5 s. | The whole retry timeout: one operator of a retired roster could delay each call by a minute. |
+| Open requests held the restart for up to 4 s, so the first label expired. | They get 250 ms. | |
+| Retired operators answered a late submission with `recovering`, which took 60 s to fail. | They answer `expired`. | |
+
+By mistake we also ran two such networks on three cores. Hundreds of submissions expired. The ledger still ended with 1,209 charged, 690 paid and 519 refunded, and no recipient was paid twice.
