@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"petrel.example/petrel/internal/machine"
+	"petrel.example/petrel/internal/machine/recovery"
 	"petrel.example/petrel/internal/machine/rotation"
 	"petrel.example/petrel/internal/operator/api"
 	"petrel.example/petrel/internal/operator/rosterchange"
@@ -41,6 +42,9 @@ func (o *Operator) runJoining(ctx context.Context) (err error) {
 				return err
 			}
 			// All operators of the roster take part in an attempt. So it has not started, and no store has signed in it.
+			if err := records.Apply([]machine.Write{recovery.CreateNewcomerCheckpoint(o.describeHost())}); err != nil {
+				return err
+			}
 			return records.MarkRecovered()
 		},
 	})

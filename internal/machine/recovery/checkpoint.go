@@ -38,7 +38,8 @@ type checkpointRecord struct {
 	Secret   protocol.Hash // The key of Checkpoint.MAC. A loss replaces it.
 	Sequence uint64
 	BootID   string
-	// Peers were reachable when this operator last formed a quorum.
+	// Peers were reachable when this operator last formed a quorum. Before its first quorum in a later roster,
+	// it holds all operators, including this one.
 	Peers machine.OperatorSet
 	// Received holds each peer's latest checkpoint, by roster index.
 	Received []Checkpoint
@@ -109,8 +110,12 @@ func (m *Machine) adoptCheckpoint(checkpoint Checkpoint) {
 // GetAwaitedPeers returns the peers of which one must answer before this operator may
 // resume without a quorum of peers. It is empty unless the machine has booted since it last ran.
 func (m *Machine) GetAwaitedPeers() machine.OperatorSet {
-	if m.mayBeSnapshot && m.checkpoints.Peers&m.answered == 0 {
-		return m.checkpoints.Peers
+	awaited := m.checkpoints.Peers
+	if awaited.Contains(m.env.Self) { // Any quorum of the new roster may have run with it after the snapshot.
+		awaited = m.env.GetPeers() &^ m.answered
+	}
+	if m.mayBeSnapshot && awaited&m.answered == 0 {
+		return awaited
 	}
 	return 0
 }

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"petrel.example/petrel/internal/machine"
 	"petrel.example/petrel/internal/machine/machinetest"
 	"petrel.example/petrel/internal/roundrecord"
 )
@@ -61,6 +62,28 @@ func TestOnlyAnAuthenticLaterRecoveryProvesALoss(t *testing.T) {
 		f = startFixtureWithConfig(t, f.disk, Config{Host: f.host, IsSuspected: f.isSuspected})
 		if f.deliverReplies(reply, 2); f.IsDataLost() {
 			t.Errorf("forged: %t; the same checkpoint proves a loss after the recovery", isForged)
+		}
+	}
+}
+
+func TestFirstStartInARosterNeedsAQuorumOfPeersOnlyAfterAReboot(t *testing.T) {
+	member, newcomer := startFixtureOnHost(t, machinetest.Store{}, "first", newReply()), machinetest.Store{}
+	newcomer.Apply([]machine.Write{CreateNewcomerCheckpoint(member.host)})
+	for name, earlier := range map[string]machinetest.Store{"member": member.disk, "newcomer": newcomer} {
+		for bootID, expectsResume := range map[string]bool{"first": true, "second": false} {
+			records, err := CreateRosterRecords(member.env.Network, true, func(key string) []byte { return earlier[key] })
+			if err != nil {
+				t.Fatal(err)
+			}
+			f := startFixtureWithConfig(t, records, Config{Host: Host{BootID: bootID}, IsSuspected: member.isSuspected})
+			f.deliverReplies(newReply(), 2, 3, 4, 5)
+			if f.advanceTime(minorityTimeout); f.IsRecovering() == expectsResume {
+				t.Errorf("%s in the %s boot is recovering with four peers: %t", name, bootID, f.IsRecovering())
+			}
+			f.deliverReplies(newReply(), 6)
+			if f.advanceTime(minorityTimeout); f.IsRecovering() {
+				t.Errorf("%s in the %s boot is recovering with five peers", name, bootID)
+			}
 		}
 	}
 }

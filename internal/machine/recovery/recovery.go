@@ -330,19 +330,3 @@ func (m *Machine) canResume() bool {
 func (m *Machine) canAcceptLoss() bool {
 	return m.host.IsLossAccepted && m.env.Uptime >= minorityTimeout && m.answered.Len() >= m.env.Quorum() && (m.intact != 0 || m.witness.finishedRound > 0)
 }
-
-// CreateRosterRecords returns the records with which a machine starts in the roster that applies from firstLabel.
-// getRecord reads the operator's earlier store. hasApproval says that this store has seen the approval of the roster's
-// key. Without that, or after a later loss, an earlier process may already have signed in the new roster.
-func CreateRosterRecords(firstLabel uint64, hasApproval bool, getRecord func(key string) []byte) (map[string][]byte, error) {
-	var earlier state
-	if stored := getRecord(stateKey); stored != nil {
-		if err := machine.Decode(stored, &earlier); err != nil {
-			return nil, err
-		}
-	}
-	if hasApproval && !earlier.IsLost && earlier.TouchedRound < firstLabel {
-		return nil, nil
-	}
-	return map[string][]byte{stateKey: machine.Encode(state{IsLost: true})}, nil
-}

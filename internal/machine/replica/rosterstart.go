@@ -43,7 +43,7 @@ func ListRosterStartWrites(
 		return nil, err
 	}
 	hasApproval := getRecord(rotation.FormatApprovedKey(network.GetRosterID())) != nil
-	lossRecords, err := recovery.CreateRosterRecords(firstLabel, hasApproval, getRecord)
+	lossRecords, err := recovery.CreateRosterRecords(network, hasApproval, getRecord)
 	if err != nil {
 		return nil, err
 	}
