@@ -6,6 +6,9 @@ import (
 	"fmt"
 	"slices"
 	"time"
+	"unicode"
+
+	"golang.org/x/text/unicode/rangetable"
 
 	"petrel.example/petrel/protocol"
 )
@@ -65,9 +68,28 @@ func CheckAmendedSettings(settings protocol.Settings, amendment protocol.Amendme
 		return err
 	}
 	if amendment.Roster != nil {
-		return CheckRoster(amendment.Roster.InheritAddresses(settings.Operators))
+		return cmp.Or(checkNewNames(settings.Operators, amendment.Roster),
+			CheckRoster(amendment.Roster.InheritAddresses(settings.Operators)))
 	}
 	return checkAddressChanges(settings.Operators, amendment.Addresses)
+}
+
+// nameUnicodeVersion is known to every Go release and JavaScript engine that can run a client.
+const nameUnicodeVersion = "10.0.0"
+
+// checkNewNames refuses a name that is not among those of present, if it has a recent character. Each reader checks
+// names by its own Unicode tables, so one with older tables would refuse the roster, and all rounds after it.
+func checkNewNames(present []protocol.Operator, roster *protocol.Roster) error {
+	for _, operator := range roster.Operators {
+		isNew := !slices.ContainsFunc(present, func(other protocol.Operator) bool { return other.Name == operator.Name })
+		for _, character := range operator.Name {
+			if isNew && !unicode.Is(rangetable.Assigned(nameUnicodeVersion), character) {
+				return fmt.Errorf("name %q has the character %U, expected only characters of Unicode %s",
+					operator.Name, character, nameUnicodeVersion)
+			}
+		}
+	}
+	return nil
 }
 
 // CheckPendingAddresses refuses an address of amendment that a pending one with quorum approvals gives to another operator.
