@@ -30,6 +30,7 @@ func TestAmendmentAppliesThreeLabelsLater(t *testing.T) {
 	expected := protocol.NewConfiguration(&moved).Settings(8)
 	expected.Issuers, expected.MinRoundSize, expected.MaxRoundSize = []protocol.PublicKey{issuer}, 1, 7
 	expected.FinalRound, expected.Successor, expected.IsMinSizeEnforced = 8, protocol.Hash{1}, true
+	expected.OpenAdmission, expected.IsOnTimeEnforced, expected.HasKeyEpochs = false, false, false
 	if !reflect.DeepEqual(amended.Settings(8), expected) {
 		t.Errorf("settings at label 8 are %+v, expected %+v", amended.Settings(8), expected)
 	}

@@ -129,6 +129,8 @@ func addChainCases(first *testnet.Network, file *chainVectors) {
 	file.AddCase("another successor", chainInput{Known: chain, Rosters: rival.ListRosterChanges()}, "fork", "fork")
 	later := mutateChange(first, func(c *protocol.RosterChange) { c.Header.NextKeyFirstLabel++ })
 	file.AddCase("another first label", chainInput{Known: chain, Rosters: later}, "fork", "fork")
+	rekeyed := mutateChange(first, func(c *protocol.RosterChange) { c.Header.NextKeyID[0]++ })
+	file.AddCase("another next key", chainInput{Known: chain, Rosters: rekeyed}, "fork", "fork")
 }
 
 func TestSelfCertifiedRosterIsRefused(t *testing.T) {

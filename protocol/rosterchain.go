@@ -26,16 +26,24 @@ func (c RosterChange) GetFirstLabel() uint64 { return c.Header.NextKeyFirstLabel
 // IsFinal reports whether Header is the parent's last one, which the roster's first header follows.
 func (c RosterChange) IsFinal() bool { return c.Header.Round+1 == c.GetFirstLabel() }
 
-// RosterForkError holds two headers by which one roster has named different successors, or different first labels.
+// HasSameRosterChange reports whether k and other name the same next roster, with the same key and first label.
+func (k HeaderKeys) HasSameRosterChange(other HeaderKeys) bool {
+	return k.NextRosterID == other.NextRosterID && k.NextKeyID == other.NextKeyID &&
+		k.NextKeyFirstLabel == other.NextKeyFirstLabel
+}
+
+// RosterForkError holds two headers by which one roster has named different successors, keys or first labels.
 type RosterForkError struct {
 	First, Second SignedHeader
 }
 
 // Error names both headers.
 func (e *RosterForkError) Error() string {
-	return fmt.Sprintf("fork: round %d names roster %s from label %d, and round %d names roster %s from label %d",
-		e.First.Round, e.First.NextRosterID, e.First.NextKeyFirstLabel,
-		e.Second.Round, e.Second.NextRosterID, e.Second.NextKeyFirstLabel)
+	describeChange := func(h SignedHeader) string {
+		return fmt.Sprintf("round %d names roster %s with key %s from label %d", h.Round, h.NextRosterID, h.NextKeyID,
+			h.NextKeyFirstLabel)
+	}
+	return fmt.Sprintf("fork: %s, and %s", describeChange(e.First), describeChange(e.Second))
 }
 
 // rosterChain holds the verified roster changes of one network. It is immutable.
@@ -60,8 +68,7 @@ func (n *Network) ExtendRosters(changes []RosterChange) (*Network, error) {
 		switch {
 		case i == len(merged):
 			merged, isChanged = append(merged, change), true
-		case change.Header.NextRosterID != merged[i].Header.NextRosterID ||
-			change.GetFirstLabel() != merged[i].GetFirstLabel():
+		case !change.Header.HasSameRosterChange(merged[i].Header.HeaderKeys):
 			return nil, &RosterForkError{merged[i].Header, change.Header}
 		case change.Header.Round > merged[i].Header.Round:
 			merged[i], isChanged = change, true

@@ -69,7 +69,7 @@ func CheckHeaderPair(known, header protocol.SignedHeader) error {
 // earlier, and does not name that change.
 func contradictsRosterChange(first, second protocol.Header) bool {
 	return !first.NextRosterID.IsZero() && second.RosterID == first.RosterID && second.Round >= first.Round &&
-		(second.NextRosterID != first.NextRosterID || second.NextKeyFirstLabel != first.NextKeyFirstLabel)
+		!second.HasSameRosterChange(first.HeaderKeys)
 }
 
 // rosterTerm holds the headers of one roster that can conflict with distant rounds. Each is zero until it is seen.

@@ -54,10 +54,12 @@ func (v *View) setNetwork(network *protocol.Network) {
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
 	v.rosters.Store(&knownRosters{network, protocol.NewCachingVerifier(network)})
-	v.configuration.Store(v.Configuration().WithNetwork(network))
+	schedule := v.Configuration().Keys()
 	for _, change := range network.ListRosterChanges() {
 		v.Headers.AddHeader(change.Header)
+		schedule = schedule.FollowHeader(change.Header.Header) // A retired roster's key must encrypt no later label.
 	}
+	v.configuration.Store(v.Configuration().WithNetwork(network).WithKeys(schedule))
 }
 
 // ConvertRosterFork returns a *ForkError for a *protocol.RosterForkError, and any other err unchanged.
@@ -108,12 +110,12 @@ func (v *View) CheckNextRoster(header protocol.Header) error {
 }
 
 // CheckNotSuperseded returns ErrSupersededHeader if the verified header is older than the proof of the newest
-// roster, or is by an earlier roster than another verified header. Whoever has the keys of a retired roster can sign
-// such a header, with any amendments and any next key.
+// roster, is another header of that proof's round, or is by an earlier roster than another verified header.
+// Whoever has the keys of a retired roster can sign such a header, with any amendments and any next key.
 func (v *View) CheckNotSuperseded(header protocol.Header) error {
 	minRound := v.FindRoster(v.Headers.GetLatestRound()).GetFirstLabel()
-	if changes := v.Network().ListRosterChanges(); len(changes) > 0 {
-		minRound = max(minRound, changes[len(changes)-1].Header.Round)
+	if changes := v.Network().ListRosterChanges(); len(changes) > 0 && header != changes[len(changes)-1].Header.Header {
+		minRound = max(minRound, changes[len(changes)-1].Header.Round+1)
 	}
 	if header.Round < minRound {
 		return fmt.Errorf("%w: round %d, expected at least %d", ErrSupersededHeader, header.Round, minRound)

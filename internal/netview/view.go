@@ -135,7 +135,7 @@ func (v *View) adoptConfiguration(
 	if v.FindRoster(header.Round).GetFirstLabel() > max(configuredRound, 1) {
 		// What an earlier roster has signed cannot outrank this header.
 		schedule = slices.DeleteFunc(slices.Clone(schedule), func(epoch protocol.KeyEpoch) bool {
-			return epoch.FirstLabel >= header.KeyFirstLabel && epoch.ID != header.KeyID
+			return epoch != schedule[0] && epoch.FirstLabel >= header.KeyFirstLabel && epoch.ID != header.KeyID
 		})
 	} else if len(configuration.Amendments(protocol.MaxRound)) <= len(current.Amendments(protocol.MaxRound)) {
 		configuration = current

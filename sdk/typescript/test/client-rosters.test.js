@@ -130,6 +130,24 @@ test("a retired roster cannot rewind a client", async (t) => {
   await assert.rejects(deceived.waitForRound(firstLabel), ForkError);
 });
 
+test("a client that knows only the chain encrypts under no key of the retired roster", async (t) => {
+  const { net, firstLabel } = await startBeforeChange(t, [2, 3, 1], 2);
+  await net.publishRoundsUntil(firstLabel - 1);
+  const [client, { rosters }] = [net.createClient(), await fetchAmendments(net.directUrls[0])];
+  client.adoptAmendments({ rosters });
+  const encryptPayload = () => client.encrypt(encodePayload("secret"), firstLabel);
+  assert.throws(encryptPayload, /no operator has served the key/);
+
+  // The second history has the same next roster and first label, with another key.
+  const fork = await net.forkNetwork([1, 2, 3]);
+  await fork.changeRoster([2, 3, 1], 2);
+  for (let round = 3; round < firstLabel; round++) await fork.publishRound();
+  const forged = await fetchAmendments(net.directUrls[0]);
+  assert.equal(forged.header.next_roster_id, rosters[0].header.next_roster_id);
+  assert.throws(() => client.adoptAmendments(forged), ForkError);
+  assert.throws(encryptPayload, /no operator has served the key/);
+});
+
 test("a device finds the present operators by the store of encryptOnce, or by shipped amendments", async (t) => {
   const { net, firstLabel, operators } = await startBeforeChange(t, [NEW, NEW, NEW], 2);
   const store = new FileStore(await createTemporaryDirectory(t));

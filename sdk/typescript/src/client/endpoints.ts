@@ -133,6 +133,7 @@ export class Endpoints {
       for (const { header } of listRosterChanges(network)) {
         this.headers.addHeader(header);
         this.headers.compareRosterChange(header);
+        this.keyRing.adoptHeader(header); // A retired roster's key must encrypt no later label.
       }
       this.onRosterChange?.();
     } catch (error) {
@@ -151,10 +152,11 @@ export class Endpoints {
    * Reports whether a verified header is too old to prove the present configuration. Whoever has the keys of a retired
    * roster can sign such a header, with any amendments and any next key.
    */
-  #isSuperseded({ round }: Header): boolean {
+  #isSuperseded({ round, header_hash }: Header): boolean {
     const { network } = this.configuration;
-    const lastChangeRound = listRosterChanges(network).at(-1)?.header.round ?? 0;
-    return round < Math.max(lastChangeRound, findTerm(listTerms(network), this.headers.latestRound).first_label);
+    const proof = listRosterChanges(network).at(-1)?.header;
+    if (proof && round <= proof.round && header_hash !== proof.header_hash) return true;
+    return round < findTerm(listTerms(network), this.headers.latestRound).first_label;
   }
 
   /** Returns a function that reports whether amendments have since changed where requests go. */

@@ -10,11 +10,11 @@ import {
 
 export const rosterChangesSchema = json.optionalArray(json.object({ roster: rosterSchema, header: headerSchema }));
 
-/** One roster has named two different successors, or two different first labels. */
+/** One roster has named two different successors, keys or first labels. */
 export class RosterForkError extends VerificationError {
   constructor(readonly first: Header, readonly second: Header) {
-    const describeChange = ({ round, next_roster_id, next_key_first_label }: Header): string =>
-      `round ${round} names roster ${next_roster_id} from label ${next_key_first_label}`;
+    const describeChange = ({ round, next_roster_id, next_key_id, next_key_first_label }: Header): string =>
+      `round ${round} names roster ${next_roster_id} with key ${next_key_id} from label ${next_key_first_label}`;
     super(`fork: ${describeChange(first)}, and ${describeChange(second)}`);
   }
 }
@@ -24,9 +24,9 @@ export function listRosterChanges(network: Network): RosterChange[] {
   return network.roster_chain?.changes ?? [];
 }
 
-/** Reports whether two headers name the same next roster from the same label. */
+/** Reports whether two headers name the same next roster, with the same key and first label. */
 export function isSameRosterChange(first: Header, second: Header): boolean {
-  return first.next_roster_id === second.next_roster_id && first.next_key_first_label === second.next_key_first_label;
+  return (["next_roster_id", "next_key_id", "next_key_first_label"] as const).every((name) => first[name] === second[name]);
 }
 
 /** Reports whether `header` is the last one that its roster signs. */
