@@ -165,6 +165,7 @@ Each file in [bugs/](bugs) records one bug: its finder, symptom, cause, fix, cos
 | [test-reliability](reviews/test-reliability.md) | Which tests depend on luck or on an idle machine? |
 | [limit-decisions](reviews/limit-decisions.md) | Which accepted limits of release 0.3.0 break a promise? |
 | [key-epochs-review](reviews/key-epochs-review.md) | Can key rotation or a supermajority tag a client, lose a receipt or keep a share? |
+| [rosters](reviews/rosters.md) | Can a roster change tag a client, admit a forged roster or lose a receipt? |
 | [pool-promises](reviews/pool-promises.md) | Can a lost worker lose a receipt or cause a wrong answer? |
 | Leads in [storage](reviews/leads-storage.md), [mixing](reviews/leads-mixing.md), [wallets](reviews/leads-wallet.md) and [audit tools](reviews/leads-audit.md) | Which suspected bugs of release 0.3.0 were real? |
 

@@ -80,6 +80,8 @@ A seed of the simulation replaces up to four operators, with up to four faulty o
 
 ## What a review found
 
+[The review](reviews/rosters.md) also has a fork by a snapshot, and the defects of the clients.
+
 | Finding | Fix |
 |---|---|
 | An operator that leaves could sign its roster's last header, restart as retired without the certificate, and never publish that round. If the other signers withheld it, its outputs were lost. The simulation restarts no leaver. | The retired process takes the header from `rosters.json`. |
