@@ -118,6 +118,16 @@ Six plans became faster by over a tenth, and three slower. Two missed the deadli
 The largest loss is from 109 s to over 180 s, with four liars that flood the links and withhold their lists. The diagnosis used to find three of them, and now finds none. Without the rule for stalled relays that plan takes 87 s.
 We kept the rule, because it saves 20 s against a single operator, whose time would otherwise be too near the deadline.
 
+**That sample missed a real regression.** A model that reviewed the change wrote a plan for it: three liars give their proofs only to the honest last shuffler and fall silent, and all four claim its offers.
+It then served their files before its own list, the list stalled, and the short budget excluded it. The last shuffler now serves no files of others with priority, and the short budget ends once an earlier attempt has five proofs.
+
+| That plan | Before all changes | With the regression | Now |
+|---|---|---|---|
+| 2,000,000 rows, three seeds: the largest honest charge, of a budget of 66 s | 23 to 40 s | Excluded | 49 to 58 s |
+| 6,000,000 rows on pools | Excluded | Excluded | 23 s, of 40 s |
+
+The margin in the first row is still smaller than before. It is the same without any short budget, and we have not found the cause. That plan takes 170 s or misses the deadline in every version.
+
 ## On 36 real machines
 
 One run each, of commit f9c496ba, with 6,000,000 rows. **Both goals are missed,** on machines whose healthy round takes 1.5 times as long as the model's.

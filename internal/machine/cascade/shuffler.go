@@ -160,8 +160,9 @@ func (s *shuffler) planOwnProof(c *recordlog.Chain, own *recordlog.LinkedStage) 
 		for _, file := range t.Outputs {
 			s.work.OfferFile(file, job.UrgencyProof, s.attempt.Predecessors...)
 			// Until one peer has a whole copy, the loss of this operator discards every proof of c.
+			// That peer is the next shuffler but never the last one, which does not serve the files of others.
 			if s.input.RowCount >= minLongListRowCount && file != spec.Hint {
-				s.work.OfferFile(file, job.UrgencyLastList, c.Order[own.Position%len(c.Order)])
+				s.work.OfferFile(file, job.UrgencyLastList, c.Order[own.Position%max(len(c.Order)-1, 1)])
 			}
 		}
 		return spec

@@ -91,11 +91,13 @@ func (v *verifier) planChain(c *recordlog.Chain) {
 	if v.openRun(c).verified == nil && !v.openRun(c).isRejected && c != v.attempt.GetChain() && v.hasLostFile(c) {
 		return
 	}
+	// The last shuffler needs its link for the last list, which would wait behind those files.
+	replacesProvers := v.input.RowCount >= minLongListRowCount && c.Operator != v.env.Self
 	isListHeld, heldProvers := requestFile(v.relays.NewLastListDownload(c)) == sources.Held, v.listHeldProvers(c)
 	for index, s := range c.Lineage {
 		for _, d := range c.ListProofFiles(index) {
 			isHeld := requestFile(transfer.NewSignedDownload(d)) == sources.Held
-			if isHeld && v.input.RowCount >= minLongListRowCount && v.silences.GetUnreachable().Contains(s.Operator) {
+			if isHeld && replacesProvers && v.silences.GetUnreachable().Contains(s.Operator) {
 				v.work.OfferFile(d.File, job.UrgencyProof, v.attempt.Predecessors...) // This may be the only copy.
 			}
 			if d.File.Kind == job.ColumnBFile && !v.work.IsProving() {

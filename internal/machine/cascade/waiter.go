@@ -1,6 +1,7 @@
 package cascade
 
 import (
+	"slices"
 	"time"
 
 	"petrel.example/petrel/internal/machine/cascade/exclusion"
@@ -70,7 +71,7 @@ func (w *waiter) awaitFile(d transfer.Download) bool {
 	}
 	state := w.downloads.Request(d)
 	switch {
-	case state == sources.Overdue && w.downloads.IsStalled(d.File):
+	case state == sources.Overdue && w.downloads.IsStalled(d.File) && !w.hasEarlierProofs():
 		w.delays.AwaitWithheldFile(d.Origin)
 	case state == sources.Overdue:
 		w.delays.AwaitOverdueWork(d.Origin)
@@ -78,6 +79,14 @@ func (w *waiter) awaitFile(d transfer.Download) bool {
 		w.accuser.accuse(d.Origin, exclusion.ProvenDelay)
 	}
 	return state == sources.Held
+}
+
+// hasEarlierProofs reports whether an honest origin may still owe the files of an earlier attempt. Malicious
+// operators can claim those at any time, and so stall a list that has a lower urgency.
+func (w *waiter) hasEarlierProofs() bool {
+	return slices.ContainsFunc(w.log.ListChains(), func(c *recordlog.Chain) bool {
+		return c != w.attempt.GetChain() && len(c.ListProofs()) > w.timing.MaxFaultCount
+	})
 }
 
 func (w *waiter) awaitProofRecords(c *recordlog.Chain) {
