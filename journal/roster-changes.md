@@ -74,6 +74,8 @@ A seed of the simulation replaces up to four operators, with up to four faulty o
   and no test with real processes had. Six more seeds failed on a nil map in the simulator itself.
 - Seed 5,676 found an older fault, in rotations. Six clocks jumped a day ahead, and came back. The rotation kept the highest closed round that it had ever seen, so it joined no attempt until the operator restarted or that day had passed.
   It now follows the present value.
+- Rotation seed 4,051 failed on a wrong deadline. Five clocks that were a day ahead had closed 37 rounds within 41 s, so no round could adopt a key before 380 s, and the test waited until 370 s. Its timeout now starts
+  at the cutoff of a round that was closed early.
 - Checking that a roster is well formed decodes all its keys. We did that before the check for a duplicate and for the signatures, where it took 16% of the simulation's CPU time and was free work for any peer to cause. It now comes last.
 - We removed four rules in turn: the last round of a roster, its last label, the nine rounds without a rotation, and the record of the approval. Each removal failed the test that is named for its rule.
 - The first commit of the formats broke the test that compares `openapi.yaml` with the types, for a minute.

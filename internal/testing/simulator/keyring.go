@@ -172,6 +172,12 @@ func (w *world) getNextKeyLabel() uint64 {
 
 // waitForNextKey returns the first label of the next key, once a published header has one.
 func (w *world) waitForNextKey(maxRoundCount int) uint64 {
+	for operator := range w.getHonest().All() {
+		// A quorum of wrong clocks has closed later rounds already, and only a round after those can adopt a key.
+		if closedRound := w.checker.closedRounds[operator]; closedRound > w.getOpenRound() {
+			w.runUntil(w.getCutoff(closedRound), func() bool { return w.getNextKeyLabel() != 0 })
+		}
+	}
 	timeout := time.Duration(maxRoundCount)*w.network.RoundDuration + publicationDeadline
 	w.waitUntil("an adopted key", timeout, func() bool { return w.getNextKeyLabel() != 0 })
 	return max(w.getNextKeyLabel(), protocol.KeyDelay)
