@@ -3,11 +3,13 @@ package replication
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
 	"strings"
 
+	"petrel.example/petrel/internal/fetch"
 	"petrel.example/petrel/internal/peer/bulk"
 	"petrel.example/petrel/internal/platform/proxy"
 	"petrel.example/petrel/internal/platform/resumable"
@@ -29,25 +31,15 @@ func (s source) describeOperator() string {
 }
 
 // requestFormer returns the body of the answer for suffix, which follows the round in the path.
-func (s source) requestFormer(ctx context.Context, suffix, byteRange string) (io.ReadCloser, error) {
+func (s source) requestFormer(ctx context.Context, suffix string, header http.Header, maxSize int64) ([]byte, error) {
 	url := fmt.Sprintf("%s/v1/rounds/%d%s", strings.TrimRight(s.former.APIURL, "/"), s.round, suffix)
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
-	if err != nil {
-		return nil, err
-	}
-	expectedStatus := http.StatusOK
-	if byteRange != "" {
-		request.Header.Set("Range", "bytes="+byteRange)
-		expectedStatus = http.StatusPartialContent
-	}
-	response, err := formerClient.Do(request)
-	if err != nil {
+	body, err := fetch.Body(ctx, formerClient, fetch.Request{URL: url, Header: header, MaxSize: maxSize})
+	if errors.Is(err, fetch.ErrUnreachable) || fetch.IsLocalFailure(err) {
 		return nil, fmt.Errorf("%w: %v", bulk.ErrSourceFailed, err)
-	} else if response.StatusCode != expectedStatus {
-		response.Body.Close()
-		return nil, fmt.Errorf("%w with status %d", bulk.ErrRefused, response.StatusCode)
+	} else if err != nil {
+		return nil, fmt.Errorf("%w: %v", bulk.ErrRefused, err)
 	}
-	return response.Body, nil
+	return body, nil
 }
 
 // readFormerFile is readPath for a file of the round. A header outlasts the transcript, and so has its own path.
@@ -56,12 +48,7 @@ func (s source) readFormerFile(ctx context.Context, name string, maxSize int64) 
 	if name == protocol.HeaderFile {
 		suffix, maxSize = "", maxRoundDocumentSize
 	}
-	body, err := s.requestFormer(ctx, suffix, "")
-	if err != nil {
-		return nil, err
-	}
-	defer body.Close()
-	text, err := io.ReadAll(io.LimitReader(body, maxSize))
+	text, err := s.requestFormer(ctx, suffix, nil, maxSize)
 	if err != nil || name != protocol.HeaderFile {
 		return text, err
 	}
@@ -81,17 +68,14 @@ func (s source) requestFormerPart(ctx context.Context, name string, target io.Wr
 	case name == protocol.OutputsFile:
 		suffix = "/outputs?encoding=binary"
 	}
-	content := make([]byte, part.Size)
-	err := s.runRequest(ctx, func(ctx context.Context) error {
-		body, err := s.requestFormer(ctx, suffix, fmt.Sprintf("%d-%d", part.Offset, part.Offset+part.Size-1))
-		if err != nil {
-			return err
+	header := http.Header{"Range": {fmt.Sprintf("bytes=%d-%d", part.Offset, part.Offset+part.Size-1)}}
+	var content []byte
+	err := s.runRequest(ctx, func(ctx context.Context) (err error) {
+		content, err = s.requestFormer(ctx, suffix, header, part.Size)
+		if err == nil && int64(len(content)) != part.Size {
+			return fmt.Errorf("%w: the range has %d bytes, expected %d", bulk.ErrSourceFailed, len(content), part.Size)
 		}
-		defer body.Close()
-		if _, err := io.ReadFull(body, content); err != nil {
-			return fmt.Errorf("%w: %v", bulk.ErrSourceFailed, err)
-		}
-		return nil
+		return err
 	})
 	if err == nil {
 		_, err = target.WriteAt(content, part.Offset)
