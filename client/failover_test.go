@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"petrel.example/petrel/internal/fetch"
+	"petrel.example/petrel/internal/platform/retry"
 	"petrel.example/petrel/internal/testing/testnet"
 )
 
@@ -18,7 +19,7 @@ type tricklingTransport struct{}
 func (tricklingTransport) RoundTrip(request *http.Request) (*http.Response, error) {
 	body, writer := io.Pipe()
 	go func() {
-		for fetch.Sleep(request.Context(), time.Second) == nil {
+		for retry.Sleep(request.Context(), time.Second) == nil {
 			writer.Write(make([]byte, 2*fetch.MinBytesPerSecond))
 		}
 		writer.CloseWithError(request.Context().Err())

@@ -9,6 +9,7 @@ import (
 
 	"petrel.example/petrel/client"
 	"petrel.example/petrel/client/wire"
+	"petrel.example/petrel/internal/platform/retry"
 	"petrel.example/petrel/protocol"
 )
 
@@ -63,9 +64,7 @@ func (d *Device) spendToken(ctx context.Context, purchased PurchasedToken) (roun
 				return 0, err
 			}
 		}
-		select {
-		case <-time.After(cmp.Or(d.PollInterval, defaultPollInterval)):
-		case <-ctx.Done():
+		if retry.Sleep(ctx, cmp.Or(d.PollInterval, defaultPollInterval)) != nil {
 			return 0, ctx.Err()
 		}
 	}

@@ -17,6 +17,7 @@ import (
 	"petrel.example/petrel/internal/failover"
 	"petrel.example/petrel/internal/fetch"
 	"petrel.example/petrel/internal/handover"
+	"petrel.example/petrel/internal/platform/retry"
 	"petrel.example/petrel/protocol"
 )
 
@@ -78,7 +79,7 @@ func (e *export) fetchOffers(ctx context.Context, header protocol.Header, enough
 				!fetch.IsInFuture(holder.shortGraceUntil.Load()) {
 				gracePeriod = failover.FirstAnswerGracePeriod
 			}
-			if fetch.Sleep(ctx, gracePeriod) == nil {
+			if retry.Sleep(ctx, gracePeriod) == nil {
 				holder.hasExhaustedRetries.Store(true)
 				if gracePeriod == failover.FirstAnswerGracePeriod {
 					holder.shortGraceUntil.Store(new(time.Now().Add(min(maxShortGraceDuration, e.roster.RetryTimeout))))

@@ -10,10 +10,10 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/time/rate"
 
-	"petrel.example/petrel/internal/fetch"
 	"petrel.example/petrel/internal/operator"
 	"petrel.example/petrel/internal/operator/operatordir"
 	"petrel.example/petrel/internal/platform/objectstore"
+	"petrel.example/petrel/internal/platform/retry"
 	"petrel.example/petrel/internal/service/archive"
 )
 
@@ -95,7 +95,7 @@ func waitForArchiveMove(command *cobra.Command, directory *operatordir.Directory
 				command.PrintErrf("The last upload failed, and will be repeated: %.400q\n", status.Failure)
 			}
 		})
-		if err = fetch.Sleep(ctx, pollInterval); err == nil {
+		if err = retry.Sleep(ctx, pollInterval); err == nil {
 			status, err = operator.FetchArchiveStatus(ctx, directory)
 		}
 	}

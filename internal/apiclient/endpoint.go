@@ -16,6 +16,7 @@ import (
 	"petrel.example/petrel/client/wire"
 	"petrel.example/petrel/internal/fetch"
 	"petrel.example/petrel/internal/netview"
+	"petrel.example/petrel/internal/platform/retry"
 	"petrel.example/petrel/internal/roundrecord"
 	"petrel.example/petrel/protocol"
 )
@@ -151,7 +152,7 @@ func (e *Endpoint) WaitForRound(ctx context.Context, number uint64) (*wire.Round
 		if fetch.GetProblemCode(err) != wire.CodeNotFound {
 			return round, err
 		}
-		if err := fetch.Sleep(ctx, interval-time.Since(start)); err != nil {
+		if err := retry.Sleep(ctx, interval-time.Since(start)); err != nil {
 			return nil, err
 		}
 	}

@@ -10,6 +10,7 @@ import (
 
 	"petrel.example/petrel/internal/apiclient"
 	"petrel.example/petrel/internal/fetch"
+	"petrel.example/petrel/internal/platform/retry"
 )
 
 // ErrTimeout ends a download whose Timeout has expired.
@@ -112,7 +113,7 @@ type Timeout struct {
 func (m *LinkMeter) WaitForTimeout(ctx context.Context, timeout Timeout) error {
 	for limit, elapsed := timeout.Initial, time.Duration(0); elapsed>>timeout.DoublingCount < min(limit,
 		timeout.Final); {
-		if err := fetch.Sleep(ctx, linkSampleInterval); err != nil {
+		if err := retry.Sleep(ctx, linkSampleInterval); err != nil {
 			return err
 		}
 		if limit += time.Duration(m.takeSample()) * timeoutPerByte; !m.IsSaturated() {

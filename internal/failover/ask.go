@@ -120,11 +120,9 @@ func AskAll[T any](ctx context.Context, roster *Roster, attempt AttemptFunc[T]) 
 		if !hasFailed || !slices.ContainsFunc(failed.Failures, isRecovering) || time.Until(deadline) < time.Second {
 			return answers, err
 		}
-		select {
-		case <-ctx.Done():
+		if retry.Sleep(ctx, time.Second+rand.N(time.Second/4)) != nil {
 			failed.Interruption = ctx.Err()
 			return nil, failed
-		case <-time.After(time.Second + rand.N(time.Second/4)):
 		}
 	}
 }

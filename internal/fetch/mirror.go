@@ -111,7 +111,7 @@ func (m *mirrorTransport) retryRefusals(ctx context.Context, sendRequest func() 
 			timeout = min(timeout, serverErrorTimeout)
 		}
 		wait := max(time.Until(lastRefusal.Add(max(refusal.retryAfter, delay))), 0)
-		if time.Since(firstRefusal)+wait > timeout || Sleep(ctx, wait) != nil {
+		if time.Since(firstRefusal)+wait > timeout || retry.Sleep(ctx, wait) != nil {
 			return err
 		}
 		err = sendRequest()

@@ -11,6 +11,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"petrel.example/petrel/internal/platform/retry"
 )
 
 // lossyConnection drops what is written to it once isDead is set, like a path whose NAT entry has expired.
@@ -71,7 +73,7 @@ func TestOnlyTricklingResponsesTimeOut(t *testing.T) {
 				context.AfterFunc(request.Context(), func() { writer.CloseWithError(context.Cause(request.Context())) })
 				go func() {
 					defer func() { writer.CloseWithError(context.Cause(request.Context())) }()
-					for i := 0; i < 100 && Sleep(request.Context(), time.Second) == nil; i++ {
+					for i := 0; i < 100 && retry.Sleep(request.Context(), time.Second) == nil; i++ {
 						writer.Write(make([]byte, bytesPerSecond))
 					}
 				}()

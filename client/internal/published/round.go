@@ -17,6 +17,7 @@ import (
 	"petrel.example/petrel/internal/fetch"
 	"petrel.example/petrel/internal/handover"
 	"petrel.example/petrel/internal/netview"
+	"petrel.example/petrel/internal/platform/retry"
 	"petrel.example/petrel/protocol"
 )
 
@@ -100,7 +101,7 @@ var (
 // error of ctx.
 func (r *Reader) waitForEarlierEnd(ctx context.Context, number uint64) error {
 	for {
-		if err := fetch.Sleep(ctx, max(min(r.rosters.RetryTimeout, r.network.RoundDuration),
+		if err := retry.Sleep(ctx, max(min(r.rosters.RetryTimeout, r.network.RoundDuration),
 			minEndCheckInterval)); err != nil {
 			return err
 		}

@@ -14,6 +14,7 @@ import (
 
 	"petrel.example/petrel/client"
 	"petrel.example/petrel/client/payout"
+	"petrel.example/petrel/internal/platform/retry"
 )
 
 // ErrPaymentRefused is the error for a payment that stays in the outbox after a failure of its own.
@@ -92,10 +93,7 @@ func (p payer) pollOutbox(ctx context.Context, payAll func(context.Context) erro
 			p.onError(err)
 			delay = faultRetryDelay
 		}
-		select {
-		case <-time.After(delay):
-		case <-ctx.Done():
-		}
+		retry.Sleep(ctx, delay)
 	}
 }
 

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"petrel.example/petrel/client/wire"
-	"petrel.example/petrel/internal/fetch"
+	"petrel.example/petrel/internal/platform/retry"
 	"petrel.example/petrel/protocol"
 )
 
@@ -18,7 +18,7 @@ const lookupQueueTimeout = 5 * time.Second
 func (s *Server) IndexRounds(ctx context.Context) {
 	for round := s.backend.GetLatestRound() + 1; ctx.Err() == nil; {
 		if s.backend.WaitForRound(ctx, round) != nil {
-			_ = fetch.Sleep(ctx, time.Second) // The backend may publish again after it has restarted.
+			_ = retry.Sleep(ctx, time.Second) // The backend may publish again after it has restarted.
 			continue
 		}
 		// After a catch-up, lookups build the indexes of the earlier rounds. They also repeat a build that fails here.

@@ -1,4 +1,4 @@
-// Package retry repeats an operation with exponential backoff.
+// Package retry repeats an operation with exponential backoff, and waits between attempts.
 package retry
 
 import (
@@ -23,4 +23,15 @@ func MarkPermanent(err error) error { return backoff.Permanent(err) }
 // GetNextDelay is the backoff of RunUntilSuccess for a caller that schedules its own attempts. previous is 0 at first.
 func GetNextDelay(previous, minDelay, maxDelay time.Duration) time.Duration {
 	return min(max(2*previous, minDelay), maxDelay)
+}
+
+// Sleep waits for delay or until ctx is done, and returns the error of ctx.
+func Sleep(ctx context.Context, delay time.Duration) error {
+	if delay > 0 {
+		select {
+		case <-time.After(delay):
+		case <-ctx.Done():
+		}
+	}
+	return ctx.Err()
 }

@@ -234,13 +234,3 @@ func (a *Archive) logFailure(message string, round uint64, err error) {
 		a.config.Logger.Warn(message, "round", round, "error", err)
 	}
 }
-
-// sleep waits for duration. It returns false as soon as the archive is closed.
-func (a *Archive) sleep(duration time.Duration) bool {
-	select {
-	case <-a.ctx.Done():
-		return false
-	case <-time.After(duration):
-		return true
-	}
-}

@@ -112,7 +112,7 @@ func (b *backlog) hasFailedFor(duration time.Duration) bool {
 // runBacklog calls work for each round of rounds, again after a failure, until the archive is closed.
 func (a *Archive) runBacklog(rounds *backlog, failureMessage string, work func(round uint64) error) {
 	warnings, retryDelay := rate.Sometimes{Interval: time.Minute}, time.Duration(0)
-	for newestRound, round := uint64(0), uint64(math.MaxInt64); a.sleep(retryDelay); {
+	for newestRound, round := uint64(0), uint64(math.MaxInt64); retry.Sleep(a.ctx, retryDelay) == nil; {
 		if round = rounds.takeRound(newestRound, round); round == 0 {
 			select {
 			case <-a.ctx.Done():

@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"petrel.example/petrel/internal/platform/retry"
 	"petrel.example/petrel/protocol"
 )
 
@@ -75,7 +76,7 @@ func (a *Archive) hasTranscriptFiles(round uint64) (bool, error) {
 func (p *pruner) runPruning() {
 	defer p.storeWatermark()
 	var warnedAt time.Time
-	for succeededAt, delay := time.Now(), time.Duration(0); p.archive.sleep(delay); {
+	for succeededAt, delay := time.Now(), time.Duration(0); retry.Sleep(p.archive.ctx, delay) == nil; {
 		round := p.archive.inventory.getFirstRetainedRound()
 		isPruned, err := p.pruneRound(round)
 		if delay = pruneInterval; isPruned {

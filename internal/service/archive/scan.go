@@ -8,6 +8,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"petrel.example/petrel/internal/platform/durable"
+	"petrel.example/petrel/internal/platform/retry"
 	"petrel.example/petrel/protocol"
 )
 
@@ -36,7 +37,7 @@ func (s *scanner) scanRounds() {
 	}
 	summaries := rate.Sometimes{Interval: summaryInterval}
 	// The random start lets frequent restarts cover all rounds.
-	for round := rand.Uint64N(s.archive.config.PublishedRound + 1); s.archive.sleep(scanInterval); {
+	for round := rand.Uint64N(s.archive.config.PublishedRound + 1); retry.Sleep(s.archive.ctx, scanInterval) == nil; {
 		s.archive.uploader.updateOfflineRounds()
 		summaries.Do(s.storeSummary)
 		s.rescanUnreachableRounds()
@@ -89,7 +90,7 @@ func (s *scanner) rescanUnreachableRounds() {
 func (s *scanner) scrubRounds() {
 	// The random start lets frequent restarts cover all rounds.
 	round := rand.Uint64N(s.archive.config.PublishedRound + 1)
-	for s.archive.sleep(scrubInterval) {
+	for retry.Sleep(s.archive.ctx, scrubInterval) == nil {
 		// A loss takes no turn, so an emptied bucket is found in one pass.
 		for latestRound, count := s.archive.GetLatestRound(), uint64(0); count < latestRound; count++ {
 			round = round%latestRound + 1

@@ -79,10 +79,8 @@ type evidenceBackoff struct {
 func (s *Service) runEvidenceDownloads(hasAccused bool) {
 	backoffs := map[int]evidenceBackoff{}
 	for {
-		select {
-		case <-s.ctx.Done():
+		if retry.Sleep(s.ctx, surveyInterval) != nil {
 			return
-		case <-time.After(surveyInterval):
 		}
 		for peer, report := range s.getSurvey().inventories {
 			backoff := backoffs[peer]

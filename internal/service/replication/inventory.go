@@ -12,6 +12,7 @@ import (
 
 	"petrel.example/petrel/client/wire"
 	"petrel.example/petrel/internal/platform/extent"
+	"petrel.example/petrel/internal/platform/retry"
 	"petrel.example/petrel/internal/service/archive"
 )
 
@@ -79,10 +80,7 @@ func (s *Service) runSurveys() {
 		s.mutex.Lock()
 		s.survey, s.replicas, lastRound = next, nil, s.config.Archive.GetLatestRound()
 		s.mutex.Unlock()
-		select {
-		case <-s.ctx.Done():
-		case <-time.After(surveyInterval):
-		}
+		retry.Sleep(s.ctx, surveyInterval)
 	}
 	// The status is still served after a storage failure, while the peers' copies can vanish.
 	s.mutex.Lock()

@@ -12,8 +12,8 @@ import (
 	"sync"
 	"time"
 
-	"petrel.example/petrel/internal/fetch"
 	"petrel.example/petrel/internal/platform/objectstore"
+	"petrel.example/petrel/internal/platform/retry"
 )
 
 const (
@@ -43,7 +43,7 @@ func acquireLease(
 			leaseExpiryFactor*interval))
 	}
 	for count, value := 0, first; count < leaseExpiryFactor && len(value) > 0 && err == nil; count++ {
-		if err := fetch.Sleep(ctx, interval); err != nil {
+		if err := retry.Sleep(ctx, interval); err != nil {
 			return nil, err
 		}
 		value, err = l.readValue(ctx)
@@ -60,7 +60,7 @@ func acquireLease(
 	renewalContext, stopRenewals := context.WithCancel(ctx)
 	renewals.Go(func() {
 		// The first renewal is early, and ends one of two processes that have started together.
-		for delay := interval / 10; fetch.Sleep(renewalContext, delay) == nil; delay = interval {
+		for delay := interval / 10; retry.Sleep(renewalContext, delay) == nil; delay = interval {
 			if err := l.runIfOwner(ctx, interval, l.writeValue); errors.Is(err, ErrMirrorLocked) {
 				abort(err)
 			}

@@ -15,6 +15,7 @@ import (
 	"petrel.example/petrel/internal/fetch"
 	"petrel.example/petrel/internal/netview"
 	"petrel.example/petrel/internal/operator/api/apitest"
+	"petrel.example/petrel/internal/platform/retry"
 )
 
 func TestDownloadTimesOutOnlyWithoutProgress(t *testing.T) {
@@ -48,7 +49,7 @@ func TestDownloadTimesOutOnlyWithoutProgress(t *testing.T) {
 				honest.ServeHTTP(response, request)
 				writer.Header().Set("Content-Type", "application/octet-stream")
 				for chunk := range slices.Chunk(response.Body.Bytes(), response.Body.Len()/chunkCount) {
-					sleepFor(request.Context(), test.serviceTime/chunkCount)
+					retry.Sleep(request.Context(), test.serviceTime/chunkCount)
 					writer.Write(chunk)
 					http.NewResponseController(writer).Flush()
 				}

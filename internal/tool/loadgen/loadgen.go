@@ -32,6 +32,7 @@ import (
 	"petrel.example/petrel/internal/fetch"
 	"petrel.example/petrel/internal/netview"
 	"petrel.example/petrel/internal/platform/descriptors"
+	"petrel.example/petrel/internal/platform/retry"
 	"petrel.example/petrel/protocol"
 )
 
@@ -209,7 +210,7 @@ func (g *generator) sendLoad(ctx context.Context, load roundLoad, requests *errg
 			return sent, fmt.Errorf("read the submissions of round %d from TMPDIR: %w", load.label, err)
 		}
 		scheduledAt := g.Network.Cutoff(load.label - 1).Add(request.offset)
-		if !sleepFor(ctx, time.Until(scheduledAt)) {
+		if retry.Sleep(ctx, time.Until(scheduledAt)) != nil {
 			return sent, nil
 		}
 		for index, entry := range []uint16{request.entry, request.copyEntry} {
@@ -282,15 +283,4 @@ func (g *generator) submitToEntry(ctx context.Context, entry int, submissions []
 		}
 	}
 	return results
-}
-
-// sleepFor returns false as soon as ctx is done.
-func sleepFor(ctx context.Context, duration time.Duration) bool {
-	if duration > 0 {
-		select {
-		case <-time.After(duration):
-		case <-ctx.Done():
-		}
-	}
-	return ctx.Err() == nil
 }

@@ -18,6 +18,7 @@ import (
 
 	"petrel.example/petrel/client"
 	"petrel.example/petrel/client/wire"
+	"petrel.example/petrel/internal/platform/retry"
 	"petrel.example/petrel/internal/roundrecord"
 	"petrel.example/petrel/protocol"
 )
@@ -126,7 +127,7 @@ func (g *generator) sendLookups(ctx, scheduleContext context.Context) {
 	var lookups errgroup.Group
 	lookups.SetLimit(maxRunningLookups)
 	defer lookups.Wait() // Failures are in the history.
-	sleepFor(scheduleContext, time.Until(g.Network.Cutoff(g.FirstRound-1)))
+	retry.Sleep(scheduleContext, time.Until(g.Network.Cutoff(g.FirstRound-1)))
 	if latest, err := g.clients[0].GetLatestRound(scheduleContext); err == nil {
 		g.notePublication(latest.Round)
 	}
@@ -141,7 +142,7 @@ func (g *generator) sendLookups(ctx, scheduleContext context.Context) {
 	for random, scheduledAt := rand.New(rand.NewPCG(g.Seed, 1)), time.Now(); ; {
 		interval := min(random.ExpFloat64()/g.Workload.LookupRate, (24 * time.Hour).Seconds())
 		scheduledAt = scheduledAt.Add(time.Duration(interval * float64(time.Second)))
-		if !sleepFor(scheduleContext, time.Until(scheduledAt)) {
+		if retry.Sleep(scheduleContext, time.Until(scheduledAt)) != nil {
 			return
 		}
 		record := LookupRecord{Entry: int(g.Workload.drawEntry(g.Network, random)), ScheduledAt: scheduledAt.Round(0)}

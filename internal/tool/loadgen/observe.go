@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"petrel.example/petrel/client"
+	"petrel.example/petrel/internal/platform/retry"
 	"petrel.example/petrel/protocol"
 )
 
@@ -26,7 +27,7 @@ func (g *generator) watchOperator(ctx context.Context, operator int) {
 		}
 		round, err := endpoint.WaitForRound(ctx, number)
 		if err != nil {
-			sleepFor(ctx, pollInterval)
+			retry.Sleep(ctx, pollInterval)
 			continue
 		}
 		g.recordLine(line{Publication: &PublicationRecord{operator, round.Header, round.Shufflers, round.PublishedAt, time.Now()}})
@@ -86,7 +87,7 @@ func (g *generator) collectResults(ctx context.Context, loads <-chan sentLoad, l
 
 // waitForOperators waits until operatorCount operators have served round, or until deadline.
 func (g *generator) waitForOperators(ctx context.Context, round uint64, operatorCount int, deadline time.Time) {
-	for g.countPublications(round) < operatorCount && time.Now().Before(deadline) && sleepFor(ctx, pollInterval) {
+	for g.countPublications(round) < operatorCount && time.Now().Before(deadline) && retry.Sleep(ctx, pollInterval) == nil {
 	}
 }
 
@@ -104,7 +105,7 @@ func (g *generator) checkRosterSize() error {
 // UpdateConfiguration asks the operators until reader has the amendments that header covers.
 func UpdateConfiguration(ctx context.Context, reader *client.Client, header protocol.Header) error {
 	for reader.Configuration().Hash(header.Round) != header.Configuration {
-		if err := reader.RefreshConfiguration(ctx); !sleepFor(ctx, pollInterval) {
+		if err := reader.RefreshConfiguration(ctx); retry.Sleep(ctx, pollInterval) != nil {
 			return fmt.Errorf("amendments of round %d: %w", header.Round, cmp.Or(err, ctx.Err()))
 		}
 	}

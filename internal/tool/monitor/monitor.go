@@ -19,6 +19,7 @@ import (
 
 	"petrel.example/petrel/client"
 	"petrel.example/petrel/client/wire"
+	"petrel.example/petrel/internal/platform/retry"
 	"petrel.example/petrel/protocol"
 )
 
@@ -180,10 +181,7 @@ func (m *Monitor) repeatStep(ctx context.Context, runStep stepFunc) {
 			m.runLocked(func() { m.options.HandleRetry(err) })
 		}
 		if !hasMore {
-			select {
-			case <-ctx.Done():
-			case <-time.After(m.options.PollInterval):
-			}
+			retry.Sleep(ctx, m.options.PollInterval)
 		}
 	}
 }

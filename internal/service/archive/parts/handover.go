@@ -9,6 +9,7 @@ import (
 	"strings"
 	"time"
 
+	"petrel.example/petrel/internal/platform/retry"
 	"petrel.example/petrel/internal/pool"
 	"petrel.example/petrel/internal/service/archive"
 )
@@ -40,10 +41,8 @@ func (s *Storage) HandOver(ctx context.Context, id pool.WorkerID, source pool.Me
 		} else if ctx.Err() == nil {
 			reportFailure(err)
 		}
-		select {
-		case <-ctx.Done():
+		if retry.Sleep(ctx, handoverRetryInterval) != nil {
 			return context.Cause(ctx)
-		case <-time.After(handoverRetryInterval):
 		}
 	}
 }

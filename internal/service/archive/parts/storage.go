@@ -13,6 +13,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"petrel.example/petrel/internal/platform/retry"
 	"petrel.example/petrel/internal/pool"
 	"petrel.example/petrel/internal/service/archive"
 )
@@ -85,10 +86,7 @@ func (h *holders) measureSpace() {
 			capacities[index] = capacities[index] / uint64(endpoint.Weight) * totalWeight
 		}
 		h.freeBytes.Store(new(slices.Min(capacities)))
-		select {
-		case <-ctx.Done():
-		case <-time.After(spaceInterval):
-		}
+		retry.Sleep(ctx, spaceInterval)
 	}
 }
 
