@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"petrel.example/petrel/internal/platform/retry"
 	"petrel.example/petrel/protocol"
 )
 
@@ -23,7 +24,7 @@ func (g *generator) openConnections(ctx context.Context, label uint64) {
 	random := rand.New(rand.NewPCG(g.Seed, 2))
 	for index := range count {
 		lead := warmUpMargin + warmUpDuration*time.Duration(count-index)/time.Duration(count)
-		if !sleepFor(ctx, time.Until(burstStart)-lead) {
+		if retry.Sleep(ctx, time.Until(burstStart)-lead) != nil {
 			return
 		}
 		entry := g.clients[0].GetOperator(int(g.Workload.drawEntry(g.Network, random)))
