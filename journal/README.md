@@ -122,6 +122,7 @@ Each file in [bugs/](bugs) records one bug: its finder, symptom, cause, fix, cos
 | [api-limits](api-limits.md) | Sharing the public API among clients |
 | [deployment](deployment.md) | Backups, proxies and releases |
 | [manual-readability](manual-readability.md) | Sentences of the manual that needed a second reading |
+| [manual-structure](manual-structure.md) | Short guides, the size of the manual, code for older programs, and the duplicates that stay |
 
 ## Testing
 
