@@ -73,6 +73,7 @@ At first a history stayed full for the life of its connection, and `TestSustaine
 | 21 on three | Without references | 19.0 | 4.4 | 0.45 | 2.69 |
 | | With them | 13.3 | 2.9 | 0.42 | 2.25 |
 | 33 on ten | With them | 16.1 | 6.2 | 0.38 | 2.15 |
+| 33 on twelve | Also emptied every 10 s | 15.4 | 7.6 | 0.39 | 2.28 |
 
 Each row is one run. In `TestRepeatedMessagesOfAPeerDoNotGrowWithTheRoster`, an idle peer sends 1,217 bytes a second among three operators and 1,301 among nine. Without references it sent 2,011 and 3,210.
 A receiver still decodes and handles every repetition, so this saves bytes and little CPU time.
