@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"sort"
@@ -33,7 +34,8 @@ func (s *Splitter) compare(payload *protocol.Payload, tieBreaker uint64) int {
 func ChooseSplitters(ranges partition.Partition, sample []protocol.Payload) (splitters []Splitter) {
 	candidates := make([]*Splitter, len(sample))
 	for i := range sample {
-		candidates[i] = &Splitter{sample[i], rand.Uint64()}
+		// Evenly spaced tie-breakers divide equal payloads without a sampling error.
+		candidates[i] = &Splitter{sample[i], math.MaxUint64 / uint64(len(sample)) * uint64(i)}
 	}
 	slices.SortFunc(candidates, func(a, b *Splitter) int { return a.compare(&b.Payload, b.TieBreaker) })
 	for index := 1; index < ranges.CountRanges() && len(sample) > 0; index++ {
