@@ -126,7 +126,7 @@ It then served their files before its own list, the list stalled, and the short 
 | 2,000,000 rows, three seeds: the largest honest charge, of a budget of 66 s | 23 to 40 s | Excluded | 49 to 58 s |
 | 6,000,000 rows on pools | Excluded | Excluded | 23 s, of 40 s |
 
-The margin in the first row is still smaller than before. It is the same without any short budget, and we have not found the cause. That plan takes 170 s or misses the deadline in every version.
+The margin in the first row is still smaller than before. [The review](reviews/sums-ranges-schedule.md#the-schedule) found a cause in the rule for stalled relays, which now covers only disputed lists. The last shuffler's withheld list then takes 142 s in place of 122. That plan takes 170 s or misses the deadline in every version.
 
 ## On 36 real machines
 

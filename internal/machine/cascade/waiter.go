@@ -37,14 +37,18 @@ func (w *waiter) awaitStage() {
 	}
 }
 
-// awaitComputation waits for a stage or a proof. Decrypting an earlier chain can occupy an honest
-// peer's cores, so a round that is not late does not charge reachable peers for one budget of that time.
+// awaitComputation waits for a stage or a proof.
 func (w *waiter) awaitComputation(peer int, scope protocol.Hash, allowance time.Duration) {
-	isExcused := w.verifier.isDecryptingEarlierChain() &&
-		w.sinceCompetingDecryption.GetElapsed(w.timing.Now) <= w.timing.GetBudget()
-	if !isExcused || w.timing.IsLate || w.silences.GetUnreachable().Contains(peer) {
+	if !w.isExcused(peer) {
 		w.delays.AwaitWork(peer, scope, allowance)
 	}
+}
+
+// isExcused reports whether decrypting an earlier chain may occupy the cores or the link of an honest peer.
+// A round that is not late does not charge reachable peers for one budget of that time.
+func (w *waiter) isExcused(peer int) bool {
+	return w.verifier.isDecryptingEarlierChain() && w.sinceCompetingDecryption.GetElapsed(w.timing.Now) <= w.timing.GetBudget() &&
+		!w.timing.IsLate && !w.silences.GetUnreachable().Contains(peer)
 }
 
 // planPublication reports whether the list of sender is held, and decodes.
@@ -71,6 +75,8 @@ func (w *waiter) awaitFile(d transfer.Download) bool {
 	}
 	state := w.downloads.Request(d)
 	switch {
+	case state == sources.Overdue && w.input.RowCount >= minLongListRowCount && w.isExcused(d.Origin):
+		// The origin sends shares and plaintexts before the copies of a list.
 	case state == sources.Overdue && w.downloads.IsStalled(d.File) && !w.hasEarlierProofs():
 		w.delays.AwaitWithheldFile(d.Origin)
 	case state == sources.Overdue:

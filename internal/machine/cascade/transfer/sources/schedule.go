@@ -56,8 +56,9 @@ func (s *Selector[File]) IsStalled(file File) bool {
 
 func (s *Selector[File]) isSourceBehind(d *download) bool {
 	isQueued := d.usesRelay() || d.IsBroadcast && d.source == d.Origin
-	// A relay passes on the bytes as they arrive, so it has no queue before its first ones.
-	isStalledRelay := d.usesRelay() && s.timing.Transfer >= MinCostlyTransfer &&
+	// A relay passes on the bytes as they arrive, so it has no queue before its first ones. Only an origin
+	// that serves its copies in order can take over early: that of the last list is still sending its proof.
+	isStalledRelay := d.usesRelay() && d.EarlierCopyCount > 0 && s.timing.Transfer >= MinCostlyTransfer &&
 		s.now > max(d.assigned.time, d.flowsUntil)+s.timing.Transfer
 	return d.source != 0 && d.isDue() &&
 		(d.source == d.brokenSource || isStalledRelay || s.isBehind(d, d.assigned, isQueued, d.source))

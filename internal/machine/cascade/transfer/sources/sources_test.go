@@ -11,7 +11,7 @@ import (
 
 const timeStep = 10 * time.Millisecond
 
-var testTiming = Timing{Transfer: time.Second, Queue: 2 * time.Second, ListBroadcast: 5 * time.Second, Stall: 400 * time.Millisecond}
+var testTiming = Timing{Transfer: time.Second, Queue: 2 * time.Second, ListCopy: 600 * time.Millisecond, ListBroadcast: 5 * time.Second, Stall: 400 * time.Millisecond}
 
 type fixture struct {
 	*Selector[string]
@@ -75,7 +75,7 @@ func TestTurnsGrowIfAllSourcesAreSlow(t *testing.T) {
 
 func TestStalledRelayIsNotBlamed(t *testing.T) {
 	f, request := newFixture(), Request{Hash: protocol.Hash{1}, Origin: 2, Relay: 5, IsBroadcast: true}
-	expectSources(t, f.fetchFor(4*time.Second, "first", request, 0.001), 5, 2)
+	expectSources(t, f.fetchFor(4*time.Second, "first", request, 0), 5, 2)
 	if state := f.GetState("first", request.Hash, 2); state != Pending || f.GetFailedPeers() != 0 {
 		t.Errorf("state %d and failed peers %09b, expected no blame", state, f.GetFailedPeers())
 	}
@@ -230,9 +230,11 @@ func TestFileWithWrongRelayedBytesIsNotRelayedAgain(t *testing.T) {
 	expectSources(t, f.fetchFor(timeStep, "list", request, 0), 2)
 }
 
-func TestRelayWithoutBytesGetsNoQueueTime(t *testing.T) {
+func TestWitnessGivesARelayWithoutBytesNoQueueTime(t *testing.T) {
 	request, duration := Request{Hash: protocol.Hash{1}, Origin: 2, Relay: 3, IsBroadcast: true, IsList: true}, 2*time.Second
+	expectSources(t, newFixture().fetchFor(duration, "last list", request, 0), 3)
 	f := newFixture()
+	request.EarlierCopyCount = 7
 	expectSources(t, f.fetchFor(duration, "list", request, 0), 3, 2)
 	if state := f.GetState("list", request.Hash, 2); state != Pending || f.GetFailedPeers() != 0 {
 		t.Errorf("state %d and failed peers %09b, expected no blame", state, f.GetFailedPeers())
@@ -260,7 +262,7 @@ func TestFileIsStalledInProportionToItsMissingRate(t *testing.T) {
 }
 
 func TestExclusionRestoresRelaysOnce(t *testing.T) {
-	f, request := newFixture(), Request{Hash: protocol.Hash{1}, Origin: 2, Relay: 3, IsBroadcast: true, IsList: true}
+	f, request := newFixture(), Request{Hash: protocol.Hash{1}, Origin: 2, Relay: 3, IsBroadcast: true, IsList: true, EarlierCopyCount: 7}
 	expectSources(t, f.fetchFor(2*time.Second, "first", request, 0), 3, 2)
 	f.Advance(f.now, testTiming, 0, machine.NewOperatorSet(5))
 	expectSources(t, f.fetchFor(2*time.Second, "second", request, 0), 3, 2)
