@@ -156,6 +156,7 @@ Each file in [bugs/](bugs) records one bug: its finder, symptom, cause, fix, cos
 | [pool-secrets](reviews/pool-secrets.md) | Do the pool's optimizations leak a share or a permutation? |
 | [payout-outbox](reviews/payout-outbox.md) | Can the outbox pay twice, lose a payment, or both pay and refund? |
 | [tokens](reviews/tokens.md) | Can anybody create a coin, spend a token twice, or link one to its account? |
+| [sums-ranges-schedule](reviews/sums-ranges-schedule.md) | Do the affine sums, the ranges by speed or the faster schedule give a liar anything? |
 | [stall-review](reviews/stall-review.md) | Can a round stall, exceed its bound or exclude an honest operator? |
 | [on-time-review](reviews/on-time-review.md) | Can a submission with a receipt before the cutoff miss its round? |
 | [assumptions-review](reviews/assumptions-review.md) | Do the state machines' assumptions hold? |

@@ -12,5 +12,7 @@ Status: fixed
 
 **Cost.** On an idle machine it can take twice as long. One that overlaps a round takes one core from it. Neither was measured. Mixing still uses nice values up to 9.
 
-**Tests.** `replication.TestVerificationYieldsByWorkersAndNotByPriority` and `parallel.TestWorkerLimitLeavesNoTaskOut`.
+**Later.** The verification has all cores at nice 9, with [pauses of up to 0.35 s](loosened-tests.md) on shared cores.
+
+**Tests.** `replication.TestVerificationHasBackgroundPriorityAndOneWorkerDuringARound` and `parallel.TestWorkerLimitLeavesNoTaskOut`.
 The tester's script needs six cores and was not rerun. A copy scaled to three failed its overload check, so its longest collector pause of 0.01 s is only an indication.

@@ -44,3 +44,5 @@ Times are simulated. "Read" means that the test's source was read, and its old f
 | `TestOneMachineAcceptsRoundsAsLargeAsAnEqualPool` needed `-idle-cores` | Run: the flag is gone, and the bounds are unchanged. [Its operators had disturbed each other](../pool-membership.md). Like the reply-time tests, it needs cores without other load of normal priority. | Restored |
 | `TestRandomFaultsBreakNoPromise` had a quarter of its first rate, and at most 1,500 rows | Run: every eleventh label has 25,600 submissions, at 1,350 a second [in batch requests](../worker-loss.md#random-faults). Single requests stay at 150 a second. | Restored for two ranges |
 | [Five checks that were loosened after 1d17f89](../reviews/replaced-tests-after-1d17f89.md) | Run: the code meets their first forms. | Restored |
+| `TestVerificationYieldsByWorkersAndNotByPriority` required the normal priority, and its successor requires nice 9 | Changed with the design, which [doubles a catch-up's rate](../pool-catch-up.md). Run: a hashing loop with forced collections, on three cores beside six busy processes, stopped its process for at most 40 to 67 ms at nice 0, 210 to 350 ms at nice 9, and 1.3 to 1.9 s at nice 19, in three runs each. No test limits [that pause](backfill-freezes-process.md). | Open |
+| `TestRandomFaultsBreakNoPromise` counts a snapshot as a fault, and prunes after five minutes | Read: a snapshot stops its process, so the checker now excuses that operator for the time of the copy. The large labels would not fit the small disks. | The old test was wrong |
