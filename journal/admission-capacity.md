@@ -58,6 +58,9 @@ Five operators shared two cores of a machine that other programs also loaded. Th
 | | Rows a second, from the first cutoff to the last publication with rows | 2,040 | 2,000 and 1,760 |
 | 4,000 a second for 16 rounds of 12 s | Slowest round | 218 s, on another day | 65 and 71 s |
 
+On 7f1d84b9 both reproduction scripts exit with 0, unchanged and on quiet cores. With one core for each operator, 8,000 a second peak at 635 MiB of 667, and the slowest round takes 20 s.
+On two shared cores, 4,000 a second give 442,045 receipts, and the slowest round takes 60 s.
+
 ### Against isolated rounds
 
 Five operators shared three threads, each with a limit of 667 MiB, while the machine's load average was 85 to 125. They got 5,500 a second for 20 rounds of 12 s, which is 2.3 times what they published.

@@ -17,7 +17,7 @@ All figures are single runs on c4c70404 or shortly after, with all processes on 
 | A power loss of all machines in a round, with half as many rows in the next: both rounds, from the restart | 6.4 and 9.9 s | 17.7 and 27.1 s |
 | Pools of 4, 2 and 1, each behind one uplink of 32 Mbit/s, which needs 7.3 s | 11.7 s | |
 
-Every round had all shuffles. The unequal workers differ only in `GOMAXPROCS`, so this tests their ranges and not their speed.
+Every round had all shuffles. In two later runs, the round that the outage interrupted had two of three. The unequal workers differ only in `GOMAXPROCS`, so this tests their ranges and not their speed.
 
 ## Shared uplinks and distance, with real packets
 

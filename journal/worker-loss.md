@@ -137,3 +137,30 @@ The submission was a copy, which a worker forwards to its coordinator. No SYN ha
 | The extension leaves 0.2 s, and a worker's collections stopped it for up to 0.35 s. They probably wait for mixing threads, which get no core at their low priority. | `go_gc_duration_seconds` of the undamaged worker: 5 ms in the median, and 0.26 s at most by then | The extension shrinks by the longest recent stall. |
 
 On cores without stalls of over 50 ms, nothing changes. A fixed shorter extension would have brought back [the refusals on slow links](bugs/holder-wait-refuses-slow-links.md).
+
+### Two hours
+
+**The run on e7e67857, with seed 1, fails by that one reply.** It broke none of P1 to P6, and passed the check of memory. That commit became part of c4c70404, and lacks both fixes.
+
+| | |
+|---|---|
+| Faults | 495: 116 pauses, 109 kills, 76 old disks, 70 power losses, 56 cuts, 47 empty disks and 21 full disks |
+| Rounds | 362, of which 33 were large enough for two ranges. 72 transcripts were verified, and all operators caught up. |
+| Receipts | 1,059,530, each published once |
+| Slowest round | 14.0 s while a quorum stayed ready, and 27.4 s otherwise |
+
+| Anonymous memory in each half hour, MiB | 1 | 2 | 3 | 4 |
+|---|---|---|---|---|
+| The coordinator's peak | 362 | 374 | 401 | 413 |
+| Its mean, without the first 10 minutes | 342 | 337 | 347 | 333 |
+| The worker's peak | 504 | 499 | 513 | 506 |
+
+The coordinator's peak rose in every quarter, but its mean did not. Its live heap was 75 MB in minutes 10 to 19, and 79 MB in the last ten, with 15 MB less of Pebble's. So the rest rose from 28 to 43 MB by minute 40,
+and to 47 MB by the end. A leak of a few MB an hour is not excluded.
+
+In the round of 27.4 s, one operator lost power, and the new chain waited for the whole pause of 11.8 s of its last shuffler. We did not find out why it was not skipped.
+
+| Run with the fixes | Result |
+|---|---|
+| 16dd7381, 15 minutes on two cores | **Failed,** with 18,161 late replies, and on memory during the warm-up. The large labels overloaded the cores, and the checker's retries added to that. P1 to P6 held through 56 faults. The test needs four cores. |
+| Two hours | Not run |
