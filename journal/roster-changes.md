@@ -62,15 +62,23 @@ may have an old round yet, so the backfill then asks the public API of those tha
 | Run with real processes, five operators and rounds of 1 s | Rounds | Receipts | Keys | Rosters |
 |---|---|---|---|---|
 | Ten rotations and two replacements, with pools, killed operators, a killed worker, a lost disk, and a leaver that is dead before its replacement | 273 | 3,199 | 14 | 3 |
+| The same after the review | 257 | 3,021 | 14 | 3 |
 | The same with the default number of rotations | 141 | 1,575 | 6 | 3 |
 | The whole roster replaced, and resized | 107 | 1,209 | | |
 | A store lost after the change | 57 | 639 | | 2 |
 
 Each receipt was published once, and a client with only the first network file verified every round. The load was 12 submissions a second, and all processes shared one machine.
 
-A seed of the simulation replaces up to four operators, with up to four faulty ones in each roster. It costs about 1.4 s of CPU time.
+A seed of the simulation replaces up to four operators, with up to four faulty ones in each roster. It costs about 1.4 s of CPU time. We ran 20,500 seeds, of which two failed:
 
-- Three of the first 1,500 seeds crashed an operator. A member that has missed its roster's last rounds holds the last header, with a gap before it. A peer's request for headers reached into that gap. Any peer could have sent it,
+| Seeds | Nine operators | Thirteen | Code |
+|---|---|---|---|
+| Roster changes | 12,500 | 200 | The last 5,500 with nine operators had all fixes of this page. The others preceded the fix for wrong clocks, and the review. |
+| Rotations alone | 7,500 | 300 | They had the fix for wrong clocks. Those with nine operators preceded the review's fixes. |
+
+Of the roster seeds, 2,022 had four liars in both rosters, 3,812 changed the size, and 1,030 rotated a key first. They gave 36,742 receipts for a roster's last label, and 29,651 for a first one.
+
+- In an earlier run, three of 1,500 seeds crashed an operator. A member that has missed its roster's last rounds holds the last header, with a gap before it. A peer's request for headers reached into that gap. Any peer could have sent it,
   and no test with real processes had. Six more seeds failed on a nil map in the simulator itself.
 - Seed 5,676 found an older fault, in rotations. Six clocks jumped a day ahead, and came back. The rotation kept the highest closed round that it had ever seen, so it joined no attempt until the operator restarted or that day had passed.
   It now follows the present value.
