@@ -46,3 +46,4 @@ Times are simulated. "Read" means that the test's source was read, and its old f
 | [Five checks that were loosened after 1d17f89](../reviews/replaced-tests-after-1d17f89.md) | Run: the code meets their first forms. | Restored |
 | `TestVerificationYieldsByWorkersAndNotByPriority` required the normal priority, and its successor requires nice 9 | Changed with the design, which [doubles a catch-up's rate](../pool-catch-up.md). Run: a hashing loop with forced collections, on three cores beside six busy processes, stopped its process for at most 40 to 67 ms at nice 0, 210 to 350 ms at nice 9, and 1.3 to 1.9 s at nice 19, in three runs each. No test limits [that pause](backfill-freezes-process.md). | Open |
 | `TestRandomFaultsBreakNoPromise` counts a snapshot as a fault, and prunes after five minutes | Read: a snapshot stops its process, so the checker now excuses that operator for the time of the copy. The large labels would not fit the small disks. | The old test was wrong |
+| The simulation's timeout for a key, after rotation seed 4,051 failed | Read by an independent model: it starts later only if an honest operator has closed a round before its cutoff, and only by the time until that cutoff. [No earlier round can adopt a key](../roster-changes.md). Its length is unchanged. | The old test was wrong |

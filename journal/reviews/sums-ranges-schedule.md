@@ -61,7 +61,7 @@ Of 24 plans with 600,000 rows none excluded an honest operator, of 64 with 2,000
 | cb3b9246 | 2 | 7.3 s | 40.6 s | 2 | 93.6 s |
 | With both rules below | 0 | 4.3 s | 32.3 s | 3 | 94.8 s |
 
-We chose the rules with twelve of these plans, so they are no independent sample.
+We chose the rules with twelve of these plans, so they are no independent sample. Of 60 plans that we drew afterwards, none excluded an honest operator or missed the deadline, and the largest charge was 23.6 s.
 
 1. **Only a witness leaves a relay early.** For the last list, all peers turned to its origin while that still sent its proof, and its turn ended before it had capacity.
    A last shuffler that withholds its list now costs 142 s at 2,000,000 rows in place of 122, like the first.
@@ -83,7 +83,7 @@ We chose the rules with twelve of these plans, so they are no independent sample
 
 ## The changed tests
 
-These lost something, and are in [loosened tests](../bugs/loosened-tests.md): the priority of a backfill's verification, and the soak test's snapshots. `TestStalledRelayIsNotBlamed` had got a trickling relay, and has its first form again.
+The last commit covered is e254f173. Three lost something, and are in [loosened tests](../bugs/loosened-tests.md): the priority of a backfill's verification, the soak test's snapshots, and the simulation's timeout for a key. `TestStalledRelayIsNotBlamed` had got a trickling relay, and has its first form again.
 
 | Tests | Verdict |
 |---|---|
@@ -94,4 +94,5 @@ These lost something, and are in [loosened tests](../bugs/loosened-tests.md): th
 | `TestHandoverOfRotatingNetwork` | A roster change now replaces the first key. |
 | `testRangeStagedAfterItsPaymentIsNotPaid`, `testEachOutboxStatementFails` | They allow for two concurrent calls, with the same assertions. |
 | The verifier's test of a manifest of 64 GiB | It names the new limit of 4 MiB. |
+| `TestLookupsAndSummariesOfTwoGenerators` | It also passes `--warm-connections`, with the same assertions. |
 | The other changed tests and the simulator | New cases, renamed fields, or moved helpers. Seed counts and the families' limits are unchanged. |
