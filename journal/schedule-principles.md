@@ -131,4 +131,4 @@ Among the drawn plans, no family's mean rose by over 2.2%. None of the 36 plans 
 
 One drawn plan of `moving-beside-outage` misses the deadline with both schedules and all six seeds. Three operators are down, and one of the other six restarts every 4.6 s, so that each process has passed its release wait for only its last 3 s. That is [an open bug](bugs/alternating-restarts-block-release.md).
 
-The seeds 0 to 14,999 passed on commit 5dde41a6, and so did all stored plans and scenarios.
+The seeds 0 to 14,999 passed on commit 5dde41a6. After three later changes for large rounds, 0 to 7,999 passed on cb3b9246, and 8,000 to 11,499 on 7b6ada04, with all stored plans and scenarios.
