@@ -86,4 +86,5 @@ A larger table and a round trip of 1.6 ms add to the resulting 25 s for 6,000,00
 | **One pass for each list** | The inputs are 240 MB and arrive first, so their pass runs during the download of the outputs. The stored rows are the same. |
 | **Eight transactions for each pass in place of four** | They mostly wait for round trips and syncs. |
 
-Neither change has been measured at size. The TypeScript worker still reads both lists in one stream.
+With both (bbb3c5db), the same four machines verified 6,000,006 rows in 50.2 s, and settled them in **48.3 s.** All were paid after 64.7 s, and their outcomes recorded after 97.8 s. The caller's own verification worker had four threads in place of five,
+so the two runs also differ in that. Each is one run. The caller's link was full for the first 33 s, and its cores were 34% to 87% busy. The wallet's process peaked at 571 MiB. The TypeScript worker still reads both lists in one stream.

@@ -17,3 +17,65 @@ The second has the same question, and one more: what do ranges by speed gain by 
 The second had no AVX-512, so a round took twice as long as on the reference machines. It showed two faults, and measured [a catch-up](pool-catch-up.md#on-r4). The third has the first two questions again.
 
 Eleven more machines run the cases for R1 beside it, alternately with release 0.4.0.
+
+The third had Zen 4 processors, which need about 200 µs of CPU time for a row, where Zen 5 needs 133. Operators refuse over 4,400,000 rows there, so **the measured builds also admit rounds of up to 180 s in place of 60 s.**
+Their generators prefer different operators for their downloads, and end their lookups 5 s after the publication. The hosts took over 20% of the time of two to five of the 36 machines in most rounds.
+
+## R4, with 6,000,000 rows
+
+[Healthy rounds](ranges-by-speed.md#its-own-gain) took 58 to 67 s. The factor is to their median of 61.6 s. **Each case ran once, and not three times,** because a run takes five to seven minutes with its check.
+
+| Case | Commit | Shuffles | Seconds | Factor | Goal | Generators that finished their check |
+|---|---|---|---|---|---|---|
+| A worker of the second shuffler is killed at the end of its proof | 1be3c6e7 | 8 | **95.4** | **1.55** | 1.45 times | 8 of 8 |
+| A region is cut off 29 s before the cutoff, and the second shuffler freezes at the end of its proof | f9c496ba | 5 | **90.0** | 1.46 | 70 s | 2 of 8 |
+| Four first shufflers freeze in turn, each at the end of its proof | f9c496ba | 5 | **205.0** | 3.3 | 120 s | 2 of 8 |
+| 30,000 lookups a second | 1be3c6e7 | 9 | **98.0** | **1.59** | 1.05 times | 8 of 8 |
+
+The third run missed the deadline of 180 s, at a size that these operators would have refused. At the same time for each row, the 4,400,000 that they admit would take 150 s. The checks found no other violation.
+The unfinished ones were stopped by our timetable: an API process serves downloads at 50 MB/s, and all eight generators used one coordinator.
+
+| Case | Cascade | Proving | Verifying, half and last | Published | Where the time went |
+|---|---|---|---|---|---|
+| Healthy, 58.1 s | 19.9 | 34.4 | 47.9, 61.5 | 58.2 | Machines computed for 58%, 88%, 76% and 64% of these phases. |
+| The lost worker | 51.3 | 64.5 | 82.8, 92.2 | 95.5 | The next attempt began 0.4 s after the kill, at 33.5 s. All of the extra time is seven repeated shuffles and eight repeated proofs. |
+| The region and a freeze | 44.5 | 54.4 | 70.0, 74.9 | 90.0 | Computing 75%, 92%, 79% and 54%. With five operators the slowest gate counts, and each slice is larger. |
+| Four in turn | 154.2 | 168.6 | 177.3, 189.3 | 205.0 | Computing 67% of the 154 s. An attempt takes about 34 s, and each after the first computes its pads on the way. |
+| Lookups | 37.8 | 69.6 | 76.5, 82.6 | 97.9 | Operator 9, which got few lookups, needed 32 s for its proof and 20 s for its slice, against 9 to 14 s and 2 to 5 s. So this run does not show what lookups cost. |
+
+**What stands in the way:** a failure at the worst moment discards a cascade and all proofs, which are 55% of a healthy round, and the machines are busy while they repeat them. Only keeping that work would help: a worker's range that another takes over,
+or seeds in escrow. Both let a permutation outlive its machine, and neither is built. [The schedule's own waits](large-round-failures.md) are about 4 s.
+
+The lookups were all answered, 5,797,356 in all. During the round their median was 23 ms and their p99 **447 ms,** against a goal of 200 ms. The two busy coordinators used 40 to 65 more CPU seconds than the others. The earlier round that they asked for had only 160,000 rows.
+
+## R1
+
+Commit f9c496ba alternated with release 0.4.0 on nine other machines of that cluster. The load was 25,000 a second for 80 s, and every receipt was checked.
+
+| 2,000,000 rows | Seconds | Shuffles | Goal |
+|---|---|---|---|
+| Healthy | **72.0, 65.5, 65.2** | 9, 9, 9 | 40 s |
+| Healthy, release 0.4.0 | 80.1, 90.8, 68.3 | 8, 9, 9 | |
+| The first shuffler is killed at the end of its proof | **94.9, 95.6, 102.4** | 8, 8, 8 | 55 s |
+| It pauses for 2.5 s there | 59.7, 63.9, 62.8 | 9, 9, 9 | The pause and 5%, which is met |
+
+The ratio of the medians to 0.4.0 is 0.82. That the paused rounds were faster than the healthy ones shows the noise of these hosts. In the last healthy round the machines computed for 81% of the cascade and all of the proving and verifying,
+and the median operator used 211 µs of CPU time for a row, against a goal of 105. So this processor cannot reach 40 s: 211 µs on eight cores are 53 s.
+
+| 60,000 rows, twelve rounds in three networks each | Median | Range | Goal |
+|---|---|---|---|
+| f9c496ba, all with nine shuffles | **2.88 s** | 2.55 to **3.67 s** | 2.0 s; worst 2.4 s |
+| 0.4.0, three of them with eight | 2.90 s | 2.66 to 3.33 s | |
+
+The receipts' p99 below are of three consecutive rounds each, of commit 10628c35 on the first cluster, and all were checked.
+
+| Load | p99 | Median of all | Goal |
+|---|---|---|---|
+| 15,000 a second in requests of 50, with four operators down | 332, **470 and 465 ms** | 199 ms | 450 ms |
+| 3,000 single requests a second, from one region to all three | 314, 257 and 326 ms | 198 ms | 350 ms |
+
+## Runs that were lost
+
+- Six rounds on R1 of the first cluster took 63 to 121 s. At 40,000 a second their intake was overloaded, and two of their faults did not fire, because they expected nine shufflers.
+- One round on R4 began 25 s late, and had 4,500,000 rows. It took 64.9 s with the first version of ranges by speed, on hosts that took a third of all CPU time.
+- A script that created networks hung for ten minutes while the first cluster idled, and our patch to the generator crashed a run of single requests.
