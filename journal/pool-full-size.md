@@ -216,9 +216,11 @@ Run y shows the changes of [slow-workers.md](slow-workers.md) at work. All eight
 
 **Without workers,** on an idle 32-core machine with AVX2, 60,000 rows took 8.47, 8.65, 8.05, 8.01 and 8.42 s (commit 5faf3482), against 9.80, 8.73, 8.10, 7.96 and 8.21 s for 0.4.0, alternately. That is a tie.
 
-## What stands in the way now
+## What stood in the way then
 
 1. **The slowest worker of the fifth-fastest pool.** With one machine in four slowed by its host, most pools have one. Only moving work inside a pool during the round can help with that.
 2. **Arithmetic.** It takes 103 to 110 µs a row ([pool-cpu.md](pool-cpu.md)), or 20 s on 32 of the newer cores, and only the shares and some decoding can overlap the cascade.
 3. **The first column's way around the ring,** 8.5 s in run t, during which most machines have nothing to do. Each hop must hold a whole column before it sends any of it.
 4. **No round of 6,000,000 has run since the last changes,** because the last five clusters had slower processors.
+
+The later rounds are in [ranges-by-speed.md](ranges-by-speed.md) and [worst-day.md](worst-day.md).

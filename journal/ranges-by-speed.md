@@ -73,3 +73,39 @@ With those two fixed (9f5c936d), a round on Zen 4 took 65.6 s with nine shuffles
 - **Returning to the nominal weights had no margin,** and one pool did so 14 s before the cutoff. Under load, the present weights now come first.
 - **One range that gives up its weighted sum costs all ranges theirs.** The two pools that changed their weights last verified in 32 and 35 s, against 16 to 25 s. We infer that from 176 more CPU seconds, since no log says so.
   A range now corrects its sum up to half of the round's rows, and not of its own.
+
+## Its own gain
+
+Commit bbb3c5db alternated on one R4 of Zen 4 machines with the same build whose weights never change. Both have the sender's rule for backlogs and the input list's priority, whose own gains were not measured.
+Each round had 6,000,006 rows and nine shuffles, and six generators checked every receipt and payload. [The builds admit more rows](worst-day.md) than the product does on this processor.
+
+| Weights | Seconds | Cascade | Last proof | Fifth gate | Machines with over 20% stolen, in percent |
+|---|---|---|---|---|---|
+| By speed | **58.1** | 19.9 | 34.4 | 47.9 | 21, 31, 36 |
+| Equal | 81.9 | 43.5 | 62.1 | 71.2 | 23, 24, 31, 41, 47, 50, 59 |
+| By speed | **61.6** | 20.5 | 35.3 | 50.8 | 21, 36, 44 |
+| Equal | 85.2 | 35.8 | 53.7 | 71.0 | 22, 27, 30, 37, 47 |
+| By speed | **66.8** | 28.3 | 47.2 | 56.1 | 20, 23, 29, 53 |
+| Equal | 67.9 | 26.8 | 40.7 | 56.6 | 20, 24, 25, 34, 34 |
+
+The ratio of the medians is 0.75, and the last pair is a tie. The rounds with equal weights had more stolen time. Some of that follows from them, since a machine with more rows asks its host for more, and the rest is chance.
+So three pairs do not give the gain exactly. The replay above predicts 0.77 for the mean pool.
+
+The first of those rounds, at 3.4 times the limit of 17.3 s:
+
+| Phase | Half | 90% | Last | Computing | Transferring | Disk | Waiting, and for what | Stolen |
+|---|---|---|---|---|---|---|---|---|
+| Agreement | 0.26 | 0.34 | 0.35 | 1% | 0% | 0% | 99%: votes 35%, seals and the proposal 32%, batches 30% | 2% |
+| Cascade | 19.81 | 19.88 | 19.89 | 58% | 7% | 0% | 35%: stages 34% | 5% |
+| Proving | 34.35 | 34.40 | 34.44 | 88% | 4% | 0% | 8%: proofs 5%, columns 3% | 6% |
+| Verifying | 47.89 | 60.04 | 61.54 | 76% | 1% | 0% | 23%: slices 8%, files 6%, the gate 6% | 4% |
+| Decrypting | 57.92 | 66.53 | 68.38 | 64% | 2% | 0% | 34%: slices 20%, publication 5%, files 5% | 4% |
+| Publishing | 58.17 | 66.54 | 68.47 | 0% | 0% | 3% | 97%: signatures 96% | 1% |
+
+The last three pools to verify were the three with a machine that lost over 20%.
+
+## What stands in the way of 45 s
+
+1. **CPU time.** An operator used 189 to 214 µs for a row in that round, which is 35 to 40 s on its 32 cores. The limit assumes 90. No run on Zen 5, which needed 133, has had these changes.
+2. **The cascade's first column,** which crosses the nine hops in turn. Machines wait for stages during a third of that phase.
+3. **A machine that slows down after the cutoff,** which no weight foresees. One such pool made a round take [98 s](worst-day.md).

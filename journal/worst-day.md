@@ -19,7 +19,7 @@ The second had no AVX-512, so a round took twice as long as on the reference mac
 Eleven more machines run the cases for R1 beside it, alternately with release 0.4.0.
 
 The third had Zen 4 processors, which need about 200 µs of CPU time for a row, where Zen 5 needs 133. Operators refuse over 4,400,000 rows there, so **the measured builds also admit rounds of up to 180 s in place of 60 s.**
-Their generators prefer different operators for their downloads, and end their lookups 5 s after the publication. The hosts took over 20% of the time of two to five of the 36 machines in most rounds.
+Their generators prefer different operators for their downloads, and end their lookups 5 s after the publication. In the healthy rounds, three to seven of the 36 machines lost over a fifth of the time that they asked for.
 
 ## R4, with 6,000,000 rows
 
@@ -77,5 +77,5 @@ The receipts' p99 below are of three consecutive rounds each, of commit 10628c35
 ## Runs that were lost
 
 - Six rounds on R1 of the first cluster took 63 to 121 s. At 40,000 a second their intake was overloaded, and two of their faults did not fire, because they expected nine shufflers.
-- One round on R4 began 25 s late, and had 4,500,000 rows. It took 64.9 s with the first version of ranges by speed, on hosts that took a third of all CPU time.
+- One round on R4 began 25 s late, and had 4,500,000 rows. It took 64.9 s with the first version of ranges by speed, on hosts that took about a third of the time that intake asked for.
 - A script that created networks hung for ten minutes while the first cluster idled, and our patch to the generator crashed a run of single requests.
