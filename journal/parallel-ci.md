@@ -97,3 +97,5 @@ but this one published about a tenth fewer rounds.
 Idle operators thus take a whole core together, and a quarter more than before. On two cores that leaves less for the rounds, and a restart costs a third more. That fits the tenth fewer rounds,
 but no experiment has removed the cost to confirm it. Profiles of one operator had equal arithmetic. The growth was in the Go scheduler, 0.33 to 0.51 s of 20 s, and in system calls, 0.64 to 0.99 s, with no single
 caller above 0.2 s. The new tickers for usage samples, request load and downloads are the suspects. No code has changed.
+
+On 7f1d84b9, `make test` took **578 s** on eight cores, with compiled packages and no cached results, while other work used the other cores. The goal is 480 s. `test-compute` took 248 s of it, and the TypeScript tests 183 s.

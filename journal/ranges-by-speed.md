@@ -108,4 +108,4 @@ The last three pools to verify were the three with a machine that lost over 20%.
 
 1. **CPU time.** An operator used 189 to 214 µs for a row in that round, which is 35 to 40 s on its 32 cores. The limit assumes 90. No run on Zen 5, which needed 133, has had these changes.
 2. **The cascade's first column,** which crosses the nine hops in turn. Machines wait for stages during a third of that phase.
-3. **A machine that slows down after the cutoff,** which no weight foresees. One such pool made a round take [98 s](worst-day.md).
+3. **A machine that slows down after the cutoff,** which no weight foresees. We suspect that of the pool which made a round take [98 s](worst-day.md).

@@ -48,6 +48,52 @@ or seeds in escrow. Both let a permutation outlive its machine, and neither is b
 
 The lookups were all answered, 5,797,356 in all. During the round their median was 23 ms and their p99 **447 ms,** against a goal of 200 ms. The two busy coordinators used 40 to 65 more CPU seconds than the others. The earlier round that they asked for had only 160,000 rows.
 
+### A failure that we did not plan
+
+The only run of 90b4a057 at this size was meant to be healthy. It took **131.3 s** with eight shuffles, and all receipts were checked. We kept only its trace, and not the operators' logs.
+
+| Phase | Half | 90% | Last | Computing | Transferring | Disk | Waiting, and for what | Stolen |
+|---|---|---|---|---|---|---|---|---|
+| Agreement | 0.48 | 0.65 | 0.66 | 0% | 0% | 0% | 100%: votes 60%, batches 18%, seals and the proposal 16% | 1% |
+| Cascade | 83.41 | 83.56 | 83.60 | 45% | 6% | 3% | 46%: stages 30%, lists 14% | 6% |
+| Proving | 102.21 | 102.37 | 102.39 | 65% | 7% | 7% | 22%: proofs 13%, columns 4%, files 3% | 8% |
+| Verifying | 113.11 | 143.82 | Over 167.60 | 50% | 2% | 10% | 39%: signatures 14%, the gate 13%, slices 5% | 5% |
+| Decrypting | 131.21 | 158.80 | Over 167.60 | 68% | 3% | 0% | 29%: signatures 12%, slices 7%, publication 7% | 7% |
+| Publishing | 131.45 | 158.84 | 167.60 | 1% | 0% | 1% | 98%: signatures 98% | 2% |
+
+The first cascade ended at 22.8 s. The second shuffler's coordinator then paused for 10 s, on a machine that waited for its disk 73% of the time, and was excluded at the end of its proof. That is the worst moment, and explains about 95 s.
+
+**The other 35 s are open.** The next shuffler needed 39 s for its new shuffle, against 11.5 s after the killed worker. It left the origin of its input after 11 s, and then tried twelve sources, most for under 3 s. Every other operator
+fetched or checked that list for about 20 s, as in a dispute. The receiver had a worker with 33% stolen, and the origin one with 38%. So we suspect that a receiver which is slow itself blames its sources.
+We did not rule out the last changes to the schedule. Three operators also reported `storage_failed`, which we did not examine.
+
+## R4, with smaller rounds
+
+**100,000 single requests a second** for 20 s ran three times, from eight generators. The goal is a p99 of 0.5 s. Our timetable stopped some checks early, and those generators have no total.
+
+| Commit | Rows in the round | Finished checks | Median | p99 by generator | Note |
+|---|---|---|---|---|---|
+| 1be3c6e7 | 2,000,000 | 7 of 8 | 356 ms | **0.72 to 1.64 s,** and 4.07 s at one | That one fell 3 s behind. Without it, p99 was 0.35 to 0.74 s in each of the last twelve seconds. |
+| 0cdda105 | 1,879,422 | 5 of 8 | 386 ms | **1.07 to 2.65 s** | One generator fell 17 s behind. |
+| 0cdda105, with 5,000 connections a generator opened in advance | 1,978,305 | 2 of 8 | 542 ms | **1.60 and 1.67 s** | One fell 4 s behind. |
+
+The first three seconds of each burst have a p99 of 1 to 2.6 s. We guessed that opening connections causes that, and the third run speaks against it. The cause is unknown. The case with a failing region has not run.
+
+**750,000 rows** took **14.8, 12.2 and 11.5 s** in three consecutive rounds of 0cdda105, all with nine shuffles and checked. The goal is 6 s, and Zen 5 had taken 7.8 to 9.9 s. The first of them:
+
+| Phase | Half | 90% | Last | Computing | Transferring | Disk | Waiting, and for what | Stolen |
+|---|---|---|---|---|---|---|---|---|
+| Agreement | 0.31 | 0.47 | 0.48 | 15% | 4% | 0% | 82%: batches 36%, seals and the proposal 27%, votes 18% | 9% |
+| Cascade | 6.11 | 6.23 | 6.28 | 34% | 12% | 1% | 54%: stages 48%, lists 3%, columns 2% | 13% |
+| Proving | 9.15 | 9.31 | 9.32 | 76% | 6% | 0% | 18%: proofs 10%, columns 4%, files 2% | 11% |
+| Verifying | 10.46 | 13.32 | 14.43 | 74% | 1% | 0% | 24%: the gate 12%, slices 7%, files 5% | 16% |
+| Decrypting | 14.83 | 15.27 | 16.30 | 23% | 8% | 1% | 69%: slices 61%, signatures 5% | 7% |
+| Publishing | 14.92 | 15.31 | 16.38 | 3% | 0% | 3% | 94%: signatures 84%, publication 10% | 4% |
+
+At 200 µs a row, its arithmetic alone takes 4.7 s. Over half of the cascade and of the decryption is waiting for the slowest hop and slice.
+
+Three machines then each settled the last of these rounds alone, at the same time, with the worker of bbb3c5db. They took 13.7, **20.7 and 22.2 s,** against a goal of 20 s, and verified it in 17.8, 23.2 and 21.3 s.
+
 ## R1
 
 Commit f9c496ba alternated with release 0.4.0 on nine other machines of that cluster. The load was 25,000 a second for 80 s, and every receipt was checked.
