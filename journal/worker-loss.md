@@ -163,4 +163,5 @@ In the round of 27.4 s, one operator lost power, and the new chain waited for th
 | Run with the fixes | Result |
 |---|---|
 | 16dd7381, 15 minutes on two cores | **Failed,** with 18,161 late replies, and on memory during the warm-up. The large labels overloaded the cores, and the checker's retries added to that. P1 to P6 held through 56 faults. The test needs four cores. |
+| 7f1d84b9, 26 minutes on four cores | Passed |
 | Two hours | Not run |
