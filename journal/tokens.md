@@ -23,6 +23,7 @@ The VOPRF also keeps the example's stored tokens valid. A worker that is taken o
 
 A token is a hash of `k·H(x)`, so no equation covers many of them. With the point itself in the payload, one multi-scalar multiplication would check a batch. That is no longer the RFC's scheme, needs the same search, and would save
 at most the 8 µs of `MultiplyByKeys`. The vectors of the RFC cover the blinding, the proof and the bulk code, which a second test compares with `circl`.
+The tests read the vectors from that module. They first read a file that only one machine had, and failed on a fresh checkout.
 
 ## Choices
 

@@ -42,7 +42,7 @@ The manual now says what the code does.
 | Two debits or a free signature through overlapping groups of charges (f1745a15) | A group takes its accounts and submissions under the mutex, and the primary key decides between processes. | Reading |
 | Two payments through eight concurrent ranges (d7501e9d) | A range is deleted in the transaction that pays it, and spent tokens are inserted in one order. | Reading, and the author's tests |
 
-The blinding, the proof and the bulk evaluation follow RFC 9497, whose vectors both SDKs' tests contain. Side channels were not measured.
+The blinding, the proof and the bulk evaluation follow RFC 9497, whose vectors both SDKs' tests check. Side channels were not measured.
 
 ## Limits that remain
 

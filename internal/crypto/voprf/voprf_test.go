@@ -1,11 +1,14 @@
 package voprf
 
 import (
+	"compress/gzip"
 	"crypto/rand"
 	"encoding/hex"
 	"encoding/json"
 	"os"
+	"os/exec"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"petrel.example/petrel/internal/crypto/batch"
@@ -14,11 +17,11 @@ import (
 
 func decodeHex(text string) []byte { return cryptotest.Must(hex.DecodeString(text)) }
 
+// The module circl contains the vectors of the RFC, so go.sum pins them.
 func TestRFC9497Vectors(t *testing.T) {
-	directory := os.Getenv("PETREL_VECTORS_DIR")
-	if directory == "" {
-		t.Skip("PETREL_VECTORS_DIR is not set")
-	}
+	directory := cryptotest.Must(exec.Command("go", "list", "-f", "{{.Dir}}", "github.com/cloudflare/circl/oprf").Output())
+	file := cryptotest.Must(os.Open(filepath.Join(strings.TrimSpace(string(directory)), "testdata/rfc9497.json.gz")))
+	defer file.Close()
 	var suites []struct {
 		Identifier, SkSm, PkSm string
 		Mode                   int
@@ -28,10 +31,7 @@ func TestRFC9497Vectors(t *testing.T) {
 			Proof                                                   struct{ Proof string }
 		}
 	}
-	if err := json.Unmarshal(
-		cryptotest.Must(os.ReadFile(filepath.Join(directory, "rfc9497.json"))),
-		&suites,
-	); err != nil {
+	if err := json.NewDecoder(cryptotest.Must(gzip.NewReader(file))).Decode(&suites); err != nil {
 		t.Fatal(err)
 	}
 	checkedCount := 0

@@ -1,7 +1,9 @@
 import assert from "node:assert/strict";
+import { execFileSync } from "node:child_process";
 import { readFileSync } from "node:fs";
 import { join } from "node:path";
 import { test } from "node:test";
+import { gunzipSync } from "node:zlib";
 import { bytesToNumberLE } from "@noble/curves/utils.js";
 import { bytesToHex, hexToBytes } from "@noble/hashes/utils.js";
 import { Issuer } from "../dist/index.js";
@@ -20,7 +22,6 @@ import { addEntry, testOutboxOnEachDatabase } from "./support/ledger.js";
 import { createTemporaryDirectory, startNetwork } from "./support/network.js";
 
 const SEED = new Uint8Array(32).fill(1);
-const { PETREL_VECTORS_DIR } = process.env;
 
 /** Returns a copy of `keys`, which may be undefined, with an epoch that started `ageHours` ago. */
 function addEpoch(keys, ageHours) {
@@ -37,8 +38,12 @@ function createUnchargedDevice(pinned, signer, epochNumber, changes = {}, option
   return new TokenDevice({ keys: new PublicTokenKeys(pinned.encodePublicKeys()), seed: SEED, callBackend, ...options });
 }
 
-test("the vectors of RFC 9497", { skip: !PETREL_VECTORS_DIR && "PETREL_VECTORS_DIR is not set" }, () => {
-  const suites = JSON.parse(readFileSync(join(PETREL_VECTORS_DIR, "rfc9497.json")));
+test("the vectors of RFC 9497, which the Go module circl contains", () => {
+  const directory = execFileSync("go", ["list", "-f", "{{.Dir}}", "github.com/cloudflare/circl/oprf"], {
+    cwd: repositoryDirectory,
+    encoding: "utf8",
+  });
+  const suites = JSON.parse(gunzipSync(readFileSync(join(directory.trim(), "testdata/rfc9497.json.gz"))));
   const { skSm, pkSm, vectors } = suites.find(
     ({ identifier, mode }) => identifier === "ristretto255-SHA512" && mode === 1,
   );
