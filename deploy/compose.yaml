@@ -1,7 +1,7 @@
 # Runs the operator in the volume's directory "main". See "Containers" in docs/deployment.md.
 services:
   petrel:
-    image: localhost/petrel:${PETREL_VERSION:-0.4.0}
+    image: localhost/petrel:${PETREL_VERSION:-0.5.0}
     command: [operator, run, --dir, /var/lib/petrel/main]
     # The operator must see its clients' own addresses, which published ports can hide.
     # A reverse proxy and Prometheus on the host also reach it on loopback this way.

@@ -7,7 +7,7 @@ import (
 	"runtime/debug"
 )
 
-var version = "0.4.0"
+var version = "0.5.0"
 
 var commit string
 
