@@ -44,6 +44,7 @@ Each file in [bugs/](bugs) records one bug: its finder, symptom, cause, fix, cos
 | [pool-full-size](pool-full-size.md) | 6,000,000 rows on 36 machines, and where the time goes |
 | [ranges-by-speed](ranges-by-speed.md) | Giving a slow worker fewer rows |
 | [worst-day](worst-day.md) | Failures at the peak, on separate machines |
+| [pool-scaling](pool-scaling.md) | Pools of sixteen |
 | [slow-workers](slow-workers.md) | Why one slow worker slowed every round |
 | [pool-mixer](pool-mixer.md) | Running a round on several machines |
 | [wait-budgets](wait-budgets.md) | Bounding the time that a round waits for each peer |
