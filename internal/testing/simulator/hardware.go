@@ -35,7 +35,9 @@ const (
 type hardware struct {
 	uplink, downlink, cpu resource
 	workerCount           int
-	coreCount             float64 // A fault can grant the process fewer, as cpu.rate.
+	// connectionSetupTime delays the first download from each peer, once for lists and once for other bytes.
+	connectionSetupTime time.Duration
+	coreCount           float64 // A fault can grant the process fewer, as cpu.rate.
 }
 
 func convertMegabits(megabits float64) (bytesPerSecond float64) {

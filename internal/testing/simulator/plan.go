@@ -272,6 +272,11 @@ var faultKinds = map[string]faultKind{
 		}
 		return func() {}
 	}},
+	// Amount is the time in seconds for the handshakes and the slow start of the actor's new connections.
+	"coldConnections": {inject: func(_ *planRun, f Fault, actor *node) func() {
+		actor.connectionSetupTime = f.getDelay()
+		return func() { actor.connectionSetupTime = 0 }
+	}},
 	// Amount is the number of cores.
 	"slowCPU": {minAmount: 0.2, maxAmount: 4, inject: func(_ *planRun, f Fault, actor *node) func() {
 		return scaleRate(&actor.cpu, f.Amount/referenceCoreCount)

@@ -45,10 +45,19 @@ type linkState struct {
 	frameState
 	offers     map[offerKey]priority
 	sentCopies map[offerKey]float64 // In units of the file's size.
+	// connectedAt is the time from which each set of connections carries downloads.
+	connectedAt map[connectionKey]time.Duration
+}
+
+// connectionKey names a set of connections to a peer. Lists have their own.
+type connectionKey struct {
+	peer        int
+	carriesList bool
 }
 
 func newLinkState() linkState {
-	return linkState{frameState: newFrameState(), offers: map[offerKey]priority{}, sentCopies: map[offerKey]float64{}}
+	return linkState{frameState: newFrameState(), offers: map[offerKey]priority{}, sentCopies: map[offerKey]float64{},
+		connectedAt: map[connectionKey]time.Duration{}}
 }
 
 func (p *process) offerFile(spec job.Offer) {
@@ -141,7 +150,9 @@ func (p *process) receive(t transfer) {
 	source, startAt := t.source, p.now
 	forward, backward := &p.links[source.index][p.index], &p.links[p.index][source.index]
 	if !t.isPushed {
-		startAt += p.getDelay(source.node)
+		key := connectionKey{source.index, t.offeredFile.Kind == job.ListFile}
+		p.connectedAt[key] = cmp.Or(p.connectedAt[key], p.now+p.connectionSetupTime)
+		startAt = max(startAt, p.connectedAt[key]) + p.getDelay(source.node)
 	}
 	f := &flow{size: float64(t.size), weight: 1, groupSize: &forward.flowCount, priority: t.priority,
 		usages: []usage{{&source.uplink, 1}, {&p.downlink, 1}, {&source.cpu, coreSecondsPerByte}, {&p.cpu, coreSecondsPerByte}}}
