@@ -55,13 +55,36 @@ func (s *Selector[File]) IsStalled(file File) bool {
 }
 
 func (s *Selector[File]) isSourceBehind(d *download) bool {
-	isQueued := d.usesRelay() || d.IsBroadcast && d.source == d.Origin
 	// A relay passes on the bytes as they arrive, so it has no queue before its first ones. Only an origin
 	// that serves its copies in order can take over early: that of the last list is still sending its proof.
 	isStalledRelay := d.usesRelay() && d.EarlierCopyCount > 0 && s.timing.Transfer >= MinCostlyTransfer &&
 		s.now > max(d.assigned.time, d.flowsUntil)+s.timing.Transfer
 	return d.source != 0 && d.isDue() &&
-		(d.source == d.brokenSource || isStalledRelay || s.isBehind(d, d.assigned, isQueued, d.source))
+		(d.source == d.brokenSource || isStalledRelay || s.now > s.getSourceDeadline(d))
+}
+
+// getSourceDeadline returns the time at which the source of d is behind, unless it sends more.
+func (s *Selector[File]) getSourceDeadline(d *download) time.Duration {
+	isQueued := d.usesRelay() || d.IsBroadcast && d.source == d.Origin
+	return s.getDeadline(d, d.assigned, isQueued, d.source) + d.slack
+}
+
+// isCostlyInput reports whether d is a shuffler's input in a large round. A shuffler has one at a time.
+func (s *Selector[File]) isCostlyInput(d *download) bool {
+	return !d.IsBroadcast && d.IsList && s.timing.Transfer >= MinCostlyTransfer
+}
+
+// extendSchedule keeps the source of a costly input on schedule while that sends steadily, at the rate of a broadcast
+// or more. The receiver may itself be the slow end. Another source would then be no faster, and costs new connections.
+// The slack is one total for the round, because the peers charge it to this operator.
+func (s *Selector[File]) extendSchedule(d *download) {
+	if !s.isCostlyInput(d) || !d.isDue() || d.source == 0 || s.now > d.flowsUntil+s.timing.Transfer/2 ||
+		s.now > d.assigned.time+time.Duration((d.fraction-d.assigned.fraction)*float64(s.getBroadcastTime(d))) {
+		return
+	}
+	if extension := min(s.now-s.getSourceDeadline(d), maxSlackTransferCount*s.timing.Transfer-s.usedSlack); extension > 0 {
+		d.slack, s.usedSlack = d.slack+extension, s.usedSlack+extension
+	}
 }
 
 // getQueueTime returns the time for the earlier copies of d. The last copy is due after Timing.ListBroadcast.
@@ -79,8 +102,16 @@ func (s *Selector[File]) getBroadcastTime(d *download) time.Duration {
 
 // isBehind compares the progress of d with the schedule of source that begins at from.
 func (s *Selector[File]) isBehind(d *download, from start, isQueued bool, source int) bool {
+	return s.now > s.getDeadline(d, from, isQueued, source)
+}
+
+// getDeadline returns the time until which the held bytes of d meet the schedule of source that begins at from.
+func (s *Selector[File]) getDeadline(d *download, from start, isQueued bool, source int) time.Duration {
 	missing := 1 - from.fraction
 	allowed := max(d.fraction-from.fraction, missing/2) * float64(s.timing.Transfer)
+	if s.isCostlyInput(d) { // A turn that shrank with the missing part would end before its connections are up to speed.
+		allowed = max(allowed, float64(s.timing.Transfer)/2)
+	}
 	switch isListFromOrigin := d.IsList && source == d.Origin; {
 	case !isQueued && d.IsBroadcast && source != d.Origin: // A holder may be the only one for all operators.
 		allowed = max(allowed, (d.fraction-from.fraction)*float64(s.getBroadcastTime(d)))
@@ -92,7 +123,7 @@ func (s *Selector[File]) isBehind(d *download, from start, isQueued bool, source
 	default:
 		allowed += missing * float64(s.timing.Queue)
 	}
-	return s.now > from.time+time.Duration(allowed)
+	return from.time + time.Duration(allowed)
 }
 
 // isOriginBusy reports whether a list arrives from its origin at half the rate of a broadcast or more.

@@ -20,6 +20,9 @@ const (
 	wrongContentDelay = time.Minute
 	// MinCostlyTransfer is the Timing.Transfer from which direct copies of a list cost more than waiting for relays.
 	MinCostlyTransfer = time.Second
+	// maxSlackTransferCount limits Selector.usedSlack, in units of Timing.Transfer. Four malicious sources can waste
+	// two more, and the transfer takes one, which an honest shuffler's allowance and budget cover together.
+	maxSlackTransferCount = 2
 )
 
 // State is all that the planner learns of a download.
@@ -65,9 +68,10 @@ type download struct {
 	flowsUntil time.Duration
 
 	source       int
-	assigned     start // Of the source's schedule.
-	isFromHolder bool  // The source has said that it has the file. It cannot withdraw that.
-	brokenSource int   // The one whose transfer broke, if no bytes have arrived since.
+	slack        time.Duration // What the source's schedule has been extended by.
+	assigned     start         // Of the source's schedule.
+	isFromHolder bool          // The source has said that it has the file. It cannot withdraw that.
+	brokenSource int           // The one whose transfer broke, if no bytes have arrived since.
 	retryAt      time.Duration
 }
 
@@ -82,6 +86,7 @@ func (d *download) isChargedToSource() bool {
 
 func (d *download) assignSource(source int, now time.Duration) {
 	d.source, d.assigned, d.isFromHolder = source, start{now, d.fraction}, slices.Contains(d.Holders, source)
+	d.slack = 0
 }
 
 // Selector chooses the sources of one round's files.
@@ -99,6 +104,8 @@ type Selector[File comparable] struct {
 	delayedRelay int
 	// onceLost lets each operator explain the delay of other relays only once.
 	onceLost machine.OperatorSet
+	// usedSlack is the sum of all extensions by extendSchedule.
+	usedSlack time.Duration
 }
 
 // New returns a selector that has no downloads.
@@ -143,6 +150,9 @@ func (s *Selector[File]) Advance(now time.Duration, timing Timing, unreachable, 
 	}
 	s.onceLost |= lost
 	s.now, s.timing, s.unreachable = now, timing, unreachable
+	for _, d := range s.downloads {
+		s.extendSchedule(d)
+	}
 }
 
 // ChooseSource returns the peer from which the incomplete file should be downloading now, or 0 for none.
@@ -236,7 +246,7 @@ func (s *Selector[File]) updateDownload(file File, request Request) *download {
 	}
 	if d.Hash != request.Hash || d.Origin != request.Origin {
 		d.due, d.assigned, d.isWrong = start{time: s.now}, start{time: s.now}, false
-		d.hasOriginFailed, d.isFromHolder, d.brokenSource = false, false, 0
+		d.hasOriginFailed, d.isFromHolder, d.brokenSource, d.slack = false, false, 0, 0
 	}
 	d.Request, d.isRequested = request, true
 	d.isFromHolder = d.isFromHolder || slices.Contains(d.Holders, d.source)
