@@ -4,9 +4,11 @@ import (
 	"slices"
 	"testing"
 
+	"petrel.example/petrel/internal/machine"
 	"petrel.example/petrel/internal/machine/cascade/gossip"
 	"petrel.example/petrel/internal/machine/cascade/job"
 	"petrel.example/petrel/internal/machine/cascade/recordlog"
+	"petrel.example/petrel/internal/machine/cascade/workspace"
 )
 
 func TestEachWitnessExpectsItsRankInTheSendersOffers(t *testing.T) {
@@ -73,5 +75,23 @@ func TestListsOfDisputantsNeedNoComplaintAfterTwoFaults(t *testing.T) {
 		if actualSources != test.expectedSources {
 			t.Errorf("%+v: sources %v", test, actualSources)
 		}
+	}
+}
+
+func TestWitnessDecodesACostlyListOnlyIfItsReceiverFindsItInvalid(t *testing.T) {
+	const rowCount = 1_000_000
+	r := newFixtureAt(4).decideRound(rowCount)
+	r.finishInput()
+	r.receiveRecords(newChainRecords(r.input, rosterOrder...).Records[0])
+	list := r.attempt.Lists[1]
+	key := workspace.TaskKey{Kind: workspace.EvidenceTask, File: list, Operators: machine.NewOperatorSet(list.Operator)}
+	status := gossip.Status{Round: testRound, Complaint: r.attempt.Last.StageID}
+	r.fixture.HandleMessage(3, status)
+	if r.finishTask(workspace.FetchTask, list, r.attempt.Last.OutputList); r.work.FindTask(key) != nil {
+		t.Error("the list is decoded without IsListInvalid")
+	}
+	status.IsListInvalid = true
+	if r.fixture.HandleMessage(3, status); !r.work.FindTask(key).IsRunning() {
+		t.Error("the list is not decoded after IsListInvalid")
 	}
 }

@@ -77,7 +77,7 @@ func (s *shuffler) planOwnStage() {
 		s.log.AnnounceRecord(recordlog.Record{Stage: &roundrecord.SignedStage{Stage: own,
 			Signature: s.env.Keys.Sign(own.Statement())}}, parent)
 	} else if isInputSigned && shuffled.IsRejected() && parent != nil {
-		s.statuses.Complain(parent.StageID)
+		s.statuses.Complain(parent.StageID, true)
 	}
 }
 
@@ -88,7 +88,7 @@ func (s *shuffler) planOwnInput(input job.File, parent *recordlog.LinkedStage) b
 	if parent != nil {
 		d.Hash = parent.OutputList
 		if s.work.GetHash(input) != d.Hash && failed.Contains(d.Origin) {
-			s.statuses.Complain(parent.StageID)
+			s.statuses.Complain(parent.StageID, false)
 		}
 	}
 	// Once a peer has the list, it charges this operator, whose budget has no turn for a relay.

@@ -51,13 +51,19 @@ func (w *waiter) isExcused(peer int) bool {
 		!w.timing.IsLate && !w.silences.GetUnreachable().Contains(peer)
 }
 
-// planPublication reports whether the list of sender is held, and decodes.
+// planPublication reports whether the list of sender is held, and decodes. Decoding a costly list occupies
+// one machine for several steps, so it waits until receiver has found that list invalid.
 func (w *waiter) planPublication(sender *recordlog.LinkedStage, receiver int) bool {
-	list := sender.GetFile(job.ListFile)
-	return w.awaitList(sender, sender.Operator, receiver) &&
-		w.work.PlanEvidence(list, sender.Operator, []job.File{list}, func() roundrecord.Evidence {
-			return roundrecord.NewBadListEvidence(sender.Record)
-		})
+	if !w.awaitList(sender, sender.Operator, receiver) {
+		return false
+	}
+	list, status := sender.GetFile(job.ListFile), w.statuses.GetStatus(receiver)
+	if w.timing.Step >= sources.MinCostlyTransfer && (status.Complaint != sender.StageID || !status.IsListInvalid) {
+		return true
+	}
+	return w.work.PlanEvidence(list, sender.Operator, []job.File{list}, func() roundrecord.Evidence {
+		return roundrecord.NewBadListEvidence(sender.Record)
+	})
 }
 
 // awaitList reports whether the list of s is held. Its origin is in dispute with opponent.

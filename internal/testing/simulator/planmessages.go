@@ -215,7 +215,7 @@ func (l *liarTactics) falsifyStatus(sender int, status gossip.Status, claims fun
 	}
 	latest := l.stages[len(l.stages)-1]
 	if claims("complaint") && latest.Operator != sender {
-		status.Complaint = latest.ID()
+		status.Complaint, status.IsListInvalid = latest.ID(), true
 	}
 	// With alternatingFiles, each liar withdraws its claim before a download from it can fall behind.
 	isClaimant := int(l.now/claimInterval)%l.members.Len() == slices.Index(slices.Collect(l.members.All()), sender)

@@ -25,7 +25,9 @@ type Status struct {
 	Files     []workspace.HeldFile
 	// Complaint is the ID of the stage whose list the sender must shuffle and cannot get.
 	Complaint protocol.Hash
-	Requests  []ShareRequest
+	// IsListInvalid says that the sender holds that list, and cannot decode it.
+	IsListInvalid bool `cbor:",omitempty"`
+	Requests      []ShareRequest
 	// FailedSources are the peers from which the sender cannot download.
 	FailedSources machine.OperatorSet `cbor:",omitempty"`
 	ShareKeys     []ShareKey          `cbor:",omitempty"` // They have passed the sender's gate.
@@ -49,7 +51,8 @@ type Status struct {
 func (Status) MessageKind() string { return "cascade/status" }
 
 func (s Status) hasSameNeeds(other Status) bool {
-	return s.Complaint == other.Complaint && s.FailedSources == other.FailedSources &&
+	return s.Complaint == other.Complaint && s.IsListInvalid == other.IsListInvalid &&
+		s.FailedSources == other.FailedSources &&
 		slices.Equal(s.Requests, other.Requests) &&
 		slices.Equal(s.ShareKeys, other.ShareKeys) && s.PlainSharers == other.PlainSharers
 }
@@ -90,8 +93,10 @@ func (e *Exchange) GetStatus(operator int) *Status { return &e.byPeer[operator] 
 // StartPass withdraws the requests and keys, which each planning pass adds again.
 func (e *Exchange) StartPass() { e.needs.Requests, e.needs.ShareKeys = nil, nil }
 
-// Complain says that this operator cannot get the list of the stage with stageID.
-func (e *Exchange) Complain(stageID protocol.Hash) { e.needs.Complaint = stageID }
+// Complain says that this operator cannot get the list of the stage with stageID or, if isListInvalid, decode it.
+func (e *Exchange) Complain(stageID protocol.Hash, isListInvalid bool) {
+	e.needs.Complaint, e.needs.IsListInvalid = stageID, isListInvalid
+}
 
 // RequestShares asks all peers for their shares, and plainSharers for unencrypted ones.
 func (e *Exchange) RequestShares(request ShareRequest, plainSharers machine.OperatorSet) {
@@ -117,6 +122,7 @@ func (e *Exchange) ExpireStatus() { e.sentAt = -timing.StatusInterval }
 // if the needs have changed, or if there is a new file while one of shufflers may be looking for another source.
 func (e *Exchange) SendStatus(status Status, shufflers machine.OperatorSet) {
 	status.Round, status.RecordIDs, status.Complaint = e.round, e.log.GetRecordIDs(), e.needs.Complaint
+	status.IsListInvalid = e.needs.IsListInvalid
 	status.Requests, status.ShareKeys, status.PlainSharers = e.needs.Requests, e.needs.ShareKeys, e.needs.PlainSharers
 	sent, interval := e.byPeer[e.env.Self], e.timing.GetStatusInterval()
 	for peer := range shufflers.All() {
