@@ -43,6 +43,10 @@ func (r *roundReporter) recordEvents(events []machine.Event) {
 		o.logger.Debug("round event", "round", event.Round, "event", event.Name, "operator", event.Operator)
 		if event.Name == timeline.EventSkipped {
 			r.causes.AddSkipReason(event.Round, event.Operator, findSkipReason(r.loop.GetStatus(), event.Operator))
+		} else if event.Name == timeline.EventListReceived {
+			status := r.loop.GetStatus()
+			o.logger.Info("round timing", "round", event.Round, "link_mbit_per_second", int(status.LinkRate*8/1e6),
+				"step", status.Step.Round(time.Millisecond))
 		} else if event.Name == agreement.EventSealDelayed {
 			peer := o.getOperatorName(event.Operator)
 			o.metrics.delayedSeals.WithLabelValues(peer).Inc()

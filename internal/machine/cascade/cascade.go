@@ -181,6 +181,14 @@ func (c *Cascade) NeedsFrequentHeartbeats() bool {
 	return timeout > 0 && timeout < c.peers.GetTimeout()
 }
 
+// GetPace returns the measured link rate in bytes a second, and the step of the active round, or 0 without one.
+func (c *Cascade) GetPace() (linkRate float64, step time.Duration) {
+	if r := c.findActiveRound(); r != nil {
+		step = r.timing.Step
+	}
+	return c.meter.GetLinkRate(), step
+}
+
 // HandleMessage implements machine.Machine.
 func (c *Cascade) HandleMessage(sender int, message machine.Message) {
 	switch message := message.(type) {

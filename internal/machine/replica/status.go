@@ -36,6 +36,9 @@ type Status struct {
 	MaxRowCount int
 	// RowTime is the result of liveness.Detector.GetRowTime.
 	RowTime time.Duration
+	// LinkRate and Step are the results of cascade.Cascade.GetPace.
+	LinkRate float64
+	Step     time.Duration
 	// ObservedSlow is the result of Detector.GetObservedSlow, and SlowOperators that of Detector.FindSlowOperators.
 	ObservedSlow, SlowOperators machine.OperatorSet
 	// IsHalted is set permanently once a fork has been seen.
@@ -103,6 +106,7 @@ func (r *Replica) GetStatus() Status {
 		Peers:               r.detector.GetPeers(),
 	}
 	status.JointKeys, status.RotationFailure = r.rotation.GetJointKeys(), r.rotation.GetFailure()
+	status.LinkRate, status.Step = r.cascade.GetPace()
 	status.LacksShare = r.rotation.LacksShare()
 	status.HighestConfiguration = r.publisher.GetHighestConfiguration()
 	lastRound := min(max(status.ClosedRound, r.decidedRound), r.publishedRound+concurrentRoundCount, r.getLastRound())

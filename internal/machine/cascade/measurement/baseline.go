@@ -16,6 +16,8 @@ const (
 	ProbeTimeout = 3 * time.Second
 	// On a slow link, the probes shrink until they need probeDuration together.
 	probeDuration = ProbeTimeout / 3
+	// warmProbeDuration is the time for the probes of planWarmProbes at the rate of the cold ones.
+	warmProbeDuration = 2 * probeDuration
 	// minProbeInterval precedes the first repetition of unreliable probes, and doubles with each further one.
 	minProbeInterval = 2 * ProbeTimeout
 
@@ -40,6 +42,8 @@ type baselineSchedule struct {
 	nextReportAt, repeatInterval          time.Duration
 	// Small probes say nothing about the rate, and those beside a running round nothing against an operator.
 	measuresRate, isConclusive bool
+	// areWarmProbesDue is set from the early probes until planWarmProbes has followed them.
+	areWarmProbesDue bool
 }
 
 // SetOpenRowCount sets the size of the open round so far.
@@ -65,6 +69,7 @@ func (m *Meter) PlanBaseline(isMixing bool) (isWarmUpDue bool) {
 	}
 
 	if !isMixing {
+		m.planWarmProbes()
 		m.planEarlyBaseline(open, remaining)
 	}
 
@@ -118,6 +123,20 @@ func (m *Meter) planEarlyBaseline(open uint64, remaining time.Duration) {
 	} else if lead <= ProbeLead && lead > minProbeLead {
 		s.earlyProbedRound = open
 		m.startBaselineProbes(MaxProbedRowCount, true)
+		s.areWarmProbesDue = true
+	}
+}
+
+// planWarmProbes follows complete early probes with longer ones, which can only raise the link rate. Between regions,
+// the handshakes and the slow start take half the time of the first, and every wait of a large round would show that.
+func (m *Meter) planWarmProbes() {
+	s, probes, peers := &m.schedule, &m.baseline.probes, m.env.GetPeers()
+	if !s.areWarmProbesDue || probes.pending != 0 {
+		return
+	}
+	if s.areWarmProbesDue = false; probes.quorumTime > 0 && m.link.rate < maxLinkRate {
+		s.isConclusive, m.link.previousRate, m.link.canOnlyRise = false, m.link.rate, true
+		m.startPacedProbes(int64(m.link.rate*warmProbeDuration.Seconds()) / int64(peers.Len()))
 	}
 }
 
@@ -143,7 +162,14 @@ func (m *Meter) startBaselineProbes(rowCount int, isConclusive bool) {
 	} else if m.link.rate > 0 {
 		size = min(size, int64(max(m.link.rate, minProbeRate)*probeDuration.Seconds())/int64(peers.Len()))
 	}
-	m.link.previousRate, m.link.isBesideRound = m.link.rate, false
+	s.areWarmProbesDue, m.link.previousRate = false, m.link.rate
+	m.link.canOnlyRise = !isConclusive && m.link.rate > 0 && s.openRowCount > MaxProbedRowCount
+	m.startPacedProbes(size)
+}
+
+// startPacedProbes downloads size bytes from each peer, and uploads as many to the failed ones.
+func (m *Meter) startPacedProbes(size int64) {
+	peers := m.env.GetPeers()
 	probe := job.Probe{Size: size, Timeout: ProbeTimeout, LinkShare: 1 / float64(peers.Len())}
 	m.baseline.startProbes(probe, peers, m.failedPeers)
 }
@@ -154,7 +180,7 @@ func (m *Meter) RepeatProbes(rowCount int, isDelayed bool) {
 	isDue := rowCount >= MinProbedRowCount && probes.pending == 0 && m.env.Uptime >= probes.startedAt+interval
 	if isDue && (m.link.isUnreliable || m.link.rate == 0 && isDelayed) {
 		m.startBaselineProbes(rowCount, false)
-		m.link.isBesideRound, m.schedule.repeatInterval = true, 2*max(interval, minProbeInterval)
+		m.link.canOnlyRise, m.schedule.repeatInterval = true, 2*max(interval, minProbeInterval)
 	}
 }
 

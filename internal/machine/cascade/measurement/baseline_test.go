@@ -117,3 +117,42 @@ func TestLargeNetworkIsMeasuredOnceBeforeItsBurst(t *testing.T) {
 		}
 	}
 }
+
+// endProbes completes the running probes at linkRate, after setupTime.
+func (m *Meter) endProbes(setupTime time.Duration, linkRate float64) {
+	probes := &m.baseline.probes
+	m.env.Uptime += setupTime + time.Duration(float64(probes.size)*float64(probes.pending.Len())/linkRate*float64(time.Second))
+	for peer := range probes.pending.All() {
+		m.HandleProbe(job.ProbeEnded{Peer: peer, IsComplete: true, ReceivedSize: probes.size})
+	}
+}
+
+func TestColdConnectionsAndBurstsDoNotLowerTheLinkRate(t *testing.T) {
+	const linkRate = 100e6
+	m := newTestMeter()
+	m.env.Network.RoundDuration = 10 * time.Minute
+	m.SetPreviousRowCount(2_000_000)
+	m.env.Wall = m.env.Network.Cutoff(1).Add(-maxEarlyLead - ProbeLead)
+	m.PlanBaseline(false)
+	m.endProbes(750*time.Millisecond, linkRate)
+	coldRate := m.GetLinkRate()
+	m.PlanBaseline(false)
+	m.endProbes(100*time.Millisecond, linkRate)
+	warmRate := m.GetLinkRate()
+	if coldRate > linkRate/2 || warmRate < 0.85*linkRate || warmRate > linkRate {
+		t.Errorf("rates %.0f and %.0f, expected under 50%% and then 85%% to 100%% of %.0f", coldRate, warmRate, linkRate)
+	}
+	if m.PlanBaseline(false); m.baseline.probes.pending != 0 {
+		t.Error("a third set of probes has started")
+	}
+
+	m.RequireProbe(9)
+	m.SetOpenRowCount(2_000_000)
+	m.env.Wall = m.env.Network.Cutoff(1).Add(-ProbeLead)
+	if m.PlanBaseline(false); m.baseline.probes.pending == 0 {
+		t.Fatal("operator 9 gets no probe before the cutoff")
+	}
+	if m.endProbes(0, linkRate/4); m.GetLinkRate() != warmRate {
+		t.Errorf("rate %.0f after probes beside a burst, expected %.0f", m.GetLinkRate(), warmRate)
+	}
+}

@@ -32,8 +32,8 @@ type linkEstimate struct {
 	highestRate float64
 	// storedRate is the value of LinkRateKey. It stands for rate until the first probes of this process.
 	storedRate float64
-	// isBesideRound is set if the round's files go before the padding, so that the link can be faster than it seems.
-	isBesideRound bool
+	// canOnlyRise is set for repeated probes, and those beside the burst of a large round. Other traffic may go first.
+	canOnlyRise bool
 	// isUnreliable is set if the probes of a quorum were incomplete, or rate has fallen by half.
 	// A fault that has ended since may be the cause.
 	isUnreliable bool
@@ -43,7 +43,7 @@ type linkEstimate struct {
 // used up to their share of every link. Within that range it keeps the previous rate, or takes the middle.
 func (l *linkEstimate) update(probes *probeSet) {
 	minRate, highestRate := minLinkRate, probes.rate
-	if l.isBesideRound {
+	if l.canOnlyRise {
 		minRate = cmp.Or(l.previousRate, minProbeRate)
 	}
 	if probes.quorumTime > 0 {
@@ -67,9 +67,12 @@ func (m *Meter) storeLinkRate() {
 	}
 }
 
+// GetLinkRate returns the rate from which the waits derive, in bytes a second.
+func (m *Meter) GetLinkRate() float64 { return cmp.Or(m.link.rate, m.link.storedRate, defaultLinkRate) }
+
 // GetListTime returns how long a list of rowCount rows may take to cross a link.
 func (m *Meter) GetListTime(rowCount int) time.Duration {
-	return getTransferTime(rowCount, timing.MinRateFraction*cmp.Or(m.link.rate, m.link.storedRate, defaultLinkRate))
+	return getTransferTime(rowCount, timing.MinRateFraction*m.GetLinkRate())
 }
 
 // GetShortestListTime is GetListTime without the part that peers can have added by withholding their padding.
