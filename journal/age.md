@@ -43,6 +43,20 @@ The status counts a queue of over 4,096 rounds without visiting it. Its first ve
 
 The history then arrives at 150 rounds a second on two cores, half of it in system calls, while rounds were published within 0.1 s. Empty rounds exaggerate that cost, so I left it.
 
+## Other times at that age
+
+| Event | Time |
+|---|---|
+| A restart without a summary, with all three operators starting at once (one run) | 72 s |
+| A lookup in a random round, median and p99 (three runs) | 0.5–0.8 ms and 1.0–2.6 ms |
+| A lookup in one recent round | 0.3–0.4 ms and 0.5–1.7 ms |
+
+The goals were 5 s for a restart and 60 s for an empty disk. This command generates the network in the empty directory `DIR`. Start its operators with `petrel operator run`, and poll `/v1/status`.
+
+```sh
+go test ./internal/testing/historytest -timeout 40m -round-count 262800 -round-duration 10s -output DIR -scratch TMPFS_DIRECTORY
+```
+
 ## Not measured
 
 A cold page cache, nine operators, a pool, and a history in a bucket.
