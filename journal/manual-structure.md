@@ -39,6 +39,52 @@ Reading every page found these faults:
 
 A script also looked up every flag, identifier and path in backticks in the source, and found no stale one. No second reader has tested the new text.
 
+## The second pass
+
+The first pass concluded that a real cut would have to drop facts. That was wrong, because it compared the pages only with each other. Compared with `--help`, the error messages and the doc comments, they repeated a great deal. Most of the rest was exact rules that no user acts on, such as the cases in which a rerun of `submit --again` resumes.
+
+So every user page was written again, with one question for each sentence: does a reader decide or do something because of it? A page now starts with what most of its readers need. For example, `payouts.md` begins with the outcomes and not with the loop's options, and `monitoring.md` ends with the metrics.
+
+| Words, by `wc -w` | Before (0bf8c9cc) | After |
+|---|---|---|
+| Wallets: the guide, both languages, submissions, payouts, procedures, errors, tokens | 10,133 | 7,660 |
+| The TypeScript package's README | 1,558 | 649 |
+| Operators: the guide and nine reference pages | 15,333 | 10,393 |
+| Auditors: the guide, its reference, mirrors, verifier pools | 3,230 | 2,143 |
+| Commands, HTTP API, explorer, load tests, glossary, security | 9,463 | 6,766 |
+| **The rewritten pages** | **39,717** | **27,611** |
+| Performance, testing, upgrading and known issues, which this pass left alone | 6,537 | 6,537 |
+| Design | 16,608 | 19,742 |
+| Specification, unchanged | 20,304 | 20,304 |
+| All of `docs/` | 83,166 | 73,545 |
+
+The rewritten pages are 30% shorter, against an aim of a third. A quarter of the cut went into the design pages. The user pages of `docs/` now have 33,499 words, against 38,259 in 0.4.0, but the whole is still 23% longer than that release's, because the design and the specification have grown with pools, key epochs and rosters.
+
+In the rewritten pages of `docs/`, paragraphs of over 70 words fell from 43 to 9, table cells of over 30 words from 50 to 14, and links from 418 to 312. `security.md` and the glossary hardly shrank: each sentence of the first is a promise or a limit of one.
+
+| What moved | To |
+|---|---|
+| What each call of the SDKs verifies; the state of `submit`; lookups across networks; signals; the monitor's polling; reading a mirror; the work of a verifier's pool; the load generator's method | `design/clients.md`, which is new |
+| Which amendments an operator refuses; the proofs of a handover | `design/amendments.md`, which is new |
+| The rules of capacity; the API's limits on memory and lookups | `design/requests.md` |
+| The store's settings in PostgreSQL; failures of the wallet's functions; a token's layout | `design/payouts.md` |
+| Pruning on a full disk; how an old directory is noticed; copies of evidence | `design/archive.md` |
+| Thresholds of readiness; the steps of a receipt; details of `trace` and the explorer | `design/observations.md` |
+| Key epochs and roster changes for wallets | From the guide to `submissions.md` |
+| A test network on separate machines | From `pools.md` to `load-tests.md` |
+| The times of a five-year-old network | [age.md](age.md) |
+
+Four kinds of text were deleted, because they stand elsewhere:
+
+- Tables of flags, which `--help` has.
+- Lists of refusals whose messages name the cause, such as those of `worker join`.
+- Options and methods that few wallets use, such as `FollowOutputsAfter`, which have doc comments.
+- The times of 9 of 13 and of a pool's catch-up, which are in [supermajority.md](supermajority.md) and [pool-catch-up.md](pool-catch-up.md).
+
+Two sets of figures stood only in the user pages, without their commits. On the reference cluster with four workers each, operators reported a capacity of 6,800,000 to 8,100,000 submissions, or about 4,400,000 on its older processor. In a round of 6,000,000 there, a worker's peak memory was 5.0 GB and its archive 2.9 GB, and the coordinator's peak was 1.8 GB.
+
+A script listed the terms in backticks that the old pages had and the new ones lacked. Reading that list brought back six names that a reader would search for, such as `ErrStillPublishing`. Another looked up each remaining term in the source, and found no stale one. The defaults, the API's and the proxy's limits and the alerts' thresholds were compared with `--help`, the constants and `deploy/`. That found one false sentence: `monitoring.md` said that every unready operator refuses submissions, but one without its key share takes them. Behaviour that needs a fault to show was not run again.
+
 ## Code for older programs
 
 A search for release numbers, "earlier", "older", "legacy" and the peer protocol's version found nothing left to delete:
