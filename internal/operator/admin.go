@@ -6,7 +6,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -14,6 +13,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"petrel.example/petrel/internal/operator/operatordir"
+	"petrel.example/petrel/internal/platform/httpcall"
 	"petrel.example/petrel/internal/worker"
 )
 
@@ -46,23 +46,16 @@ func callAdminListener(
 	if err != nil {
 		return err
 	}
-	request, err := http.NewRequestWithContext(ctx, method, adminURL+path, bytes.NewReader(body))
-	if err != nil {
-		return err
-	}
 	// This transport uses no proxy from the environment.
-	response, err := (&http.Transport{DisableKeepAlives: true}).RoundTrip(request)
+	response, err := httpcall.Send(ctx, &http.Transport{DisableKeepAlives: true},
+		httpcall.Request{Method: method, URL: adminURL + path, Body: body, MaxResponseSize: MaxAmendmentFileSize})
 	if err != nil {
 		return fmt.Errorf("%w: %w", ErrNotRunning, err)
 	}
-	defer response.Body.Close()
-	if body, err = io.ReadAll(io.LimitReader(response.Body, MaxAmendmentFileSize)); err != nil {
-		return err
-	}
 	if response.StatusCode != http.StatusOK {
-		return fmt.Errorf("the operator refused the request: %.400q", bytes.TrimSpace(body))
+		return fmt.Errorf("the operator refused the request: %.400q", bytes.TrimSpace(response.Body))
 	}
-	return json.Unmarshal(body, result)
+	return json.Unmarshal(response.Body, result)
 }
 
 func (o *Operator) newAdminHandler() http.Handler {

@@ -1,7 +1,6 @@
 package operator
 
 import (
-	"bytes"
 	"context"
 	"fmt"
 	"net/http"
@@ -13,6 +12,7 @@ import (
 	"petrel.example/petrel/client/wire"
 	"petrel.example/petrel/internal/operator/api"
 	"petrel.example/petrel/internal/operator/operatordir"
+	"petrel.example/petrel/internal/platform/httpcall"
 	"petrel.example/petrel/internal/platform/proxy"
 	"petrel.example/petrel/internal/platform/retry"
 	"petrel.example/petrel/protocol"
@@ -119,16 +119,9 @@ func (o *Operator) deliverHandovers(ctx context.Context, recipient protocol.Oper
 func sendHandover(ctx context.Context, apiURL string, handover api.Handover) error {
 	ctx, cancel := context.WithTimeout(ctx, handoverTimeout)
 	defer cancel()
-	request, err := http.NewRequestWithContext(ctx, http.MethodPut, wire.FormatPredecessorURL(apiURL, handover.Network.ID), bytes.NewReader(handover.Text))
-	if err != nil {
-		return err
-	}
-	response, err := proxy.SendOnce(request)
-	if err != nil {
-		return err
-	}
-	if response.Body.Close(); response.StatusCode != http.StatusNoContent {
-		return fmt.Errorf("HTTP status %d, expected %d", response.StatusCode, http.StatusNoContent)
-	}
-	return nil
+	_, err := httpcall.Send(ctx, proxy.NewSingleUseTransport(), httpcall.Request{
+		Method: http.MethodPut, URL: wire.FormatPredecessorURL(apiURL, handover.Network.ID), Body: handover.Text,
+		ExpectedStatuses: []int{http.StatusNoContent},
+	})
+	return err
 }

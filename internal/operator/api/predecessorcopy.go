@@ -2,11 +2,10 @@ package api
 
 import (
 	"context"
-	"fmt"
-	"io"
 	"net/http"
 
 	"petrel.example/petrel/client/wire"
+	"petrel.example/petrel/internal/platform/httpcall"
 	"petrel.example/petrel/internal/platform/proxy"
 	"petrel.example/petrel/protocol"
 )
@@ -21,23 +20,14 @@ func (s *Server) ListHandovers() []Handover {
 // CopyHandover verifies and stores the proof that the operator at apiURL serves of the
 // handover to successor, which is this network or one in ListHandovers.
 func (s *Server) CopyHandover(ctx context.Context, apiURL string, successor *protocol.Network) error {
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, wire.FormatPredecessorURL(apiURL, successor.Predecessor), nil)
+	response, err := httpcall.Send(ctx, proxy.NewSingleUseTransport(), httpcall.Request{
+		Method: http.MethodGet, URL: wire.FormatPredecessorURL(apiURL, successor.Predecessor),
+		MaxResponseSize: maxPredecessorSize, ExpectedStatuses: []int{http.StatusOK},
+	})
 	if err != nil {
 		return err
 	}
-	response, err := proxy.SendOnce(request)
-	if err != nil {
-		return err
-	}
-	defer response.Body.Close()
-	if response.StatusCode != http.StatusOK {
-		return fmt.Errorf("HTTP status %d, expected %d", response.StatusCode, http.StatusOK)
-	}
-	text, err := io.ReadAll(io.LimitReader(response.Body, maxPredecessorSize))
-	if err != nil {
-		return err
-	}
-	handover, err := parseHandover(text, successor)
+	handover, err := parseHandover(response.Body, successor)
 	if err != nil {
 		return err
 	}

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"petrel.example/petrel/internal/operator/operatordir"
+	"petrel.example/petrel/internal/platform/httpcall"
 	"petrel.example/petrel/internal/platform/proxy"
 	"petrel.example/petrel/protocol"
 )
@@ -63,15 +64,11 @@ func startAPIResponder(directory *operatordir.Directory) (io.Closer, error) {
 func checkAPIURL(ctx context.Context, operator protocol.Operator, roster []protocol.Operator) error {
 	ctx, cancel := context.WithTimeout(ctx, apiCheckTimeout)
 	defer cancel()
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, strings.TrimRight(operator.APIURL, "/")+"/readyz", nil)
+	response, err := httpcall.Send(ctx, proxy.NewSingleUseTransport(),
+		httpcall.Request{Method: http.MethodGet, URL: strings.TrimRight(operator.APIURL, "/") + "/readyz"})
 	if err != nil {
 		return err
 	}
-	response, err := proxy.SendOnce(request)
-	if err != nil {
-		return err
-	}
-	response.Body.Close()
 	offset := slices.IndexFunc(roster, func(member protocol.Operator) bool {
 		return member.IdentityKey.String() == response.Header.Get(identityHeader)
 	})

@@ -1,7 +1,6 @@
 package rosterchange
 
 import (
-	"bytes"
 	"context"
 	"crypto/ed25519"
 	"crypto/sha256"
@@ -256,7 +255,7 @@ func (s *session) sendMessages(recipient protocol.Operator, queue <-chan []byte)
 		case <-s.ctx.Done():
 			return
 		case body := <-queue:
-			_, err := tracker.sendRequest(s.ctx, http.MethodPost, recipient.APIURL, wire.RosterMessagesPath, bytes.NewReader(body))
+			_, err := tracker.sendRequest(s.ctx, http.MethodPost, recipient.APIURL, wire.RosterMessagesPath, body)
 			if err != nil {
 				tracker.logger.Debug("cannot send a message of the proposed roster", "peer", recipient.Name, "error", err)
 			}

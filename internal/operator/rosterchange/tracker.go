@@ -4,8 +4,6 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
-	"fmt"
-	"io"
 	"log/slog"
 	"net/http"
 	"slices"
@@ -16,6 +14,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"petrel.example/petrel/client/wire"
+	"petrel.example/petrel/internal/platform/httpcall"
 	"petrel.example/petrel/internal/platform/proxy"
 	"petrel.example/petrel/protocol"
 )
@@ -98,20 +97,12 @@ func (t *Tracker) pollOperator(ctx context.Context, operator protocol.Operator) 
 	delete(t.polled, operator.APIURL)
 }
 
-func (t *Tracker) sendRequest(ctx context.Context, method, apiURL, path string, body io.Reader) ([]byte, error) {
+func (t *Tracker) sendRequest(ctx context.Context, method, apiURL, path string, body []byte) ([]byte, error) {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
-	request, err := http.NewRequestWithContext(ctx, method, strings.TrimRight(apiURL, "/")+path, body)
-	if err != nil {
-		return nil, err
-	}
-	response, err := t.client.Do(request)
-	if err != nil {
-		return nil, err
-	}
-	defer response.Body.Close()
-	if response.StatusCode != http.StatusOK && response.StatusCode != http.StatusNoContent {
-		return nil, fmt.Errorf("HTTP status %d", response.StatusCode)
-	}
-	return io.ReadAll(io.LimitReader(response.Body, maxHistorySize))
+	response, err := httpcall.Send(ctx, t.client.Transport, httpcall.Request{
+		Method: method, URL: strings.TrimRight(apiURL, "/") + path, Body: body,
+		MaxResponseSize: maxHistorySize, ExpectedStatuses: []int{http.StatusOK, http.StatusNoContent},
+	})
+	return response.Body, err
 }

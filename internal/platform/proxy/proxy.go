@@ -41,9 +41,9 @@ func NewSelector() func(*http.Request) (*url.URL, error) {
 	}
 }
 
-// SendOnce sends request on a connection of its own, by the rules of NewSelector. It follows no redirect.
-func SendOnce(request *http.Request) (*http.Response, error) {
-	return (&http.Transport{Proxy: NewSelector(), DisableKeepAlives: true}).RoundTrip(request)
+// NewSingleUseTransport returns a transport that gives each request a connection of its own, by the rules of NewSelector.
+func NewSingleUseTransport() *http.Transport {
+	return &http.Transport{Proxy: NewSelector(), DisableKeepAlives: true}
 }
 
 // NewOperatorClient returns a client for repeated requests to the API of other operators. It follows no redirect,
