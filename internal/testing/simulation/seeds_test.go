@@ -32,33 +32,12 @@ func TestMain(m *testing.M) {
 }
 
 func TestSeeds(t *testing.T) {
-	t.Run("majority", func(t *testing.T) {
-		runSeeds(t, defaultSeedCount, simulator.Majority, simulator.RunSeed)
-	})
-	t.Run("supermajority", func(t *testing.T) {
-		runSeeds(t, supermajoritySeedCount, simulator.Supermajority, simulator.RunSeed)
-	})
+	runSeedsOnBothRosters(t, defaultSeedCount, supermajoritySeedCount, simulator.RunSeed)
 }
 
-func TestRotationSeeds(t *testing.T) {
-	const majoritySeedCount, supermajoritySeedCount = 40, 5
-	t.Run("majority", func(t *testing.T) {
-		runSeeds(t, majoritySeedCount, simulator.Majority, simulator.RunRotationSeed)
-	})
-	t.Run("supermajority", func(t *testing.T) {
-		runSeeds(t, supermajoritySeedCount, simulator.Supermajority, simulator.RunRotationSeed)
-	})
-}
+func TestRotationSeeds(t *testing.T) { runSeedsOnBothRosters(t, 40, 5, simulator.RunRotationSeed) }
 
-func TestRosterSeeds(t *testing.T) {
-	const majoritySeedCount, supermajoritySeedCount = 30, 3
-	t.Run("majority", func(t *testing.T) {
-		runSeeds(t, majoritySeedCount, simulator.Majority, simulator.RunRosterSeed)
-	})
-	t.Run("supermajority", func(t *testing.T) {
-		runSeeds(t, supermajoritySeedCount, simulator.Supermajority, simulator.RunRosterSeed)
-	})
-}
+func TestRosterSeeds(t *testing.T) { runSeedsOnBothRosters(t, 30, 3, simulator.RunRosterSeed) }
 
 func TestLiarsAtAnyTiming(t *testing.T) {
 	runSeeds(t, anyTimingSeedCount, simulator.Supermajority, simulator.RunSeedAtAnyTiming)
@@ -74,9 +53,14 @@ func TestLiarsAtAnyTimingForkMajority(t *testing.T) {
 	t.Errorf("none of %d seeds forks", anyTimingSeedCount)
 }
 
-func runSeeds(t *testing.T, defaultCount int, roster simulator.Roster,
-	runSeed func(simulator.Roster, uint64) simulator.SeedResult,
-) {
+type seedRunner = func(simulator.Roster, uint64) simulator.SeedResult
+
+func runSeedsOnBothRosters(t *testing.T, majorityCount, supermajorityCount int, runSeed seedRunner) {
+	t.Run("majority", func(t *testing.T) { runSeeds(t, majorityCount, simulator.Majority, runSeed) })
+	t.Run("supermajority", func(t *testing.T) { runSeeds(t, supermajorityCount, simulator.Supermajority, runSeed) })
+}
+
+func runSeeds(t *testing.T, defaultCount int, roster simulator.Roster, runSeed seedRunner) {
 	count := cmp.Or(*seedCount, defaultCount)
 	if testing.Short() {
 		count = cmp.Or(*seedCount, defaultCount/shortSeedDivisor)
