@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"time"
+
+	"petrel.example/petrel/internal/platform/retry"
 )
 
 // credentialReloadMargins are the times before the expiry of a certificate at which it is loaded again.
@@ -25,10 +27,8 @@ func (l *certificateLoader) waitForStaleCredential(ctx context.Context) bool {
 			continue
 		}
 		for time.Now().Before(reloadTime) {
-			select {
-			case <-ctx.Done():
+			if retry.Sleep(ctx, certificateReloadInterval) != nil {
 				return false
-			case <-time.After(certificateReloadInterval):
 			}
 		}
 		return true

@@ -10,6 +10,7 @@ import (
 	"petrel.example/petrel/internal/machine/replica"
 	"petrel.example/petrel/internal/operator/health"
 	"petrel.example/petrel/internal/peer/transport"
+	"petrel.example/petrel/internal/platform/retry"
 	"petrel.example/petrel/internal/platform/runclock"
 	"petrel.example/petrel/internal/service/archive"
 	"petrel.example/petrel/internal/service/replication"
@@ -92,10 +93,8 @@ func (o *Operator) pruneFullDisk(ctx context.Context) (err error) {
 
 	contents, progressTime := opened.GetContents(), time.Now()
 	for time.Since(progressTime) < fullDiskPruneTimeout {
-		select {
-		case <-ctx.Done():
+		if retry.Sleep(ctx, housekeepingInterval) != nil {
 			return context.Cause(ctx)
-		case <-time.After(housekeepingInterval):
 		}
 		if store.CheckFreeSpace(o.getDataPath()) == nil {
 			break

@@ -8,9 +8,9 @@ import (
 	"slices"
 	"strings"
 	"syscall"
-	"time"
 
 	"petrel.example/petrel/internal/operator/health"
+	"petrel.example/petrel/internal/platform/retry"
 )
 
 // ErrNeedsRestart means that only a new process can go on: the roster has changed, or the store has
@@ -24,10 +24,8 @@ func (o *Operator) waitForFreeSpace(ctx context.Context, stopped *node) error {
 		defer o.resumePruning(stopped)()
 	}
 	for {
-		select {
-		case <-ctx.Done():
+		if retry.Sleep(ctx, housekeepingInterval) != nil {
 			return context.Cause(ctx)
-		case <-time.After(housekeepingInterval):
 		}
 		disk := stopped.checkDisks()
 		if disk.FreeBytes >= health.MinFreeBytes && stopped.disks.ProbeSync() == nil {

@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"petrel.example/petrel/internal/platform/extent"
+	"petrel.example/petrel/internal/platform/retry"
 	"petrel.example/petrel/internal/pool"
 )
 
@@ -131,10 +132,8 @@ func (d *Downloader) downloadFromLayout(
 func (d *Downloader) waitForOtherLayout(ctx context.Context, file *File, peer int, layout pool.Announcement) error {
 	for {
 		heldSize := file.GetHeldSize()
-		select {
-		case <-ctx.Done():
-			return ctx.Err()
-		case <-time.After(layoutCheckInterval):
+		if err := retry.Sleep(ctx, layoutCheckInterval); err != nil {
+			return err
 		}
 		if file.GetHeldSize() > heldSize {
 			continue

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"petrel.example/petrel/internal/peer/congestion"
+	"petrel.example/petrel/internal/platform/retry"
 )
 
 // Class is the priority of a write. A lower value goes first.
@@ -79,10 +80,8 @@ func (f *Flow) waitForAdmission(ctx context.Context, size int) error {
 	if f.MaxRate > 0 {
 		delay := max(time.Until(f.nextWriteTime), -burstDuration)
 		f.nextWriteTime = time.Now().Add(delay + congestion.GetTransferTime(float64(size), f.MaxRate))
-		select {
-		case <-time.After(delay):
-		case <-ctx.Done():
-			return ctx.Err()
+		if err := retry.Sleep(ctx, delay); err != nil {
+			return err
 		}
 	}
 	return f.Scheduler.admitWrite(ctx, f.Class, f.Peer, size)

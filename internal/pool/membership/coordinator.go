@@ -15,6 +15,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"petrel.example/petrel/internal/platform/retry"
 	"petrel.example/petrel/internal/pool"
 	"petrel.example/petrel/internal/pool/lan"
 	"petrel.example/petrel/protocol"
@@ -254,12 +255,7 @@ func (c *Coordinator) collectReports(s *session) error {
 
 func (c *Coordinator) waitForNextReport(s *session) {
 	for range reportInterval / roundReportInterval {
-		select {
-		case <-s.lifetime.Done():
-			return
-		case <-time.After(roundReportInterval):
-		}
-		if !c.config.CanResize() {
+		if retry.Sleep(s.lifetime, roundReportInterval) != nil || !c.config.CanResize() {
 			return
 		}
 	}

@@ -12,6 +12,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"petrel.example/petrel/internal/platform/retry"
 	"petrel.example/petrel/internal/pool"
 	"petrel.example/petrel/internal/pool/lan"
 	"petrel.example/petrel/protocol"
@@ -92,10 +93,8 @@ func RunWorker(ctx context.Context, config WorkerConfig) error {
 			loggedCause = err.Error()
 			config.Logger.Warn("no session with the coordinator", "address", target.Address, "error", err)
 		}
-		select {
-		case <-ctx.Done():
+		if retry.Sleep(ctx, redialInterval) != nil {
 			return nil
-		case <-time.After(redialInterval):
 		}
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"petrel.example/petrel/client/wire"
 	"petrel.example/petrel/internal/machine"
 	"petrel.example/petrel/internal/machine/intake"
+	"petrel.example/petrel/internal/platform/retry"
 	"petrel.example/petrel/internal/pool"
 	"petrel.example/petrel/internal/roundrecord"
 	"petrel.example/petrel/internal/service/batchstore"
@@ -201,10 +202,8 @@ func (s *Service) HandOver(ctx context.Context, worker pool.Member) error {
 		if isDone || err != nil {
 			return err
 		}
-		select {
-		case <-time.After(bodyRequestInterval):
-		case <-ctx.Done():
-			return ctx.Err()
+		if err := retry.Sleep(ctx, bodyRequestInterval); err != nil {
+			return err
 		}
 	}
 }

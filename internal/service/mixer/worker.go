@@ -16,6 +16,7 @@ import (
 	"petrel.example/petrel/internal/peer/bulk"
 	"petrel.example/petrel/internal/platform/blockpool"
 	"petrel.example/petrel/internal/platform/parallel"
+	"petrel.example/petrel/internal/platform/retry"
 	"petrel.example/petrel/internal/pool"
 	"petrel.example/petrel/internal/service/archive/parts"
 	"petrel.example/petrel/internal/service/inputrows"
@@ -200,10 +201,7 @@ func (w *Worker) discardRounds(_ context.Context, lastRound uint64) (pool.Empty,
 		}
 	}
 	w.goroutines.Go(func() {
-		select {
-		case <-time.After(fileRetention):
-		case <-w.layout.Context.Done():
-		}
+		retry.Sleep(w.layout.Context, fileRetention)
 		if err := w.Files.RemoveThrough(lastRound); err != nil {
 			w.Logger.Error("cannot remove work files", "round", lastRound, "error", err)
 		}
