@@ -170,6 +170,7 @@ Each file in [bugs/](bugs) records one bug: its finder, symptom, cause, fix, cos
 | [key-epochs-review](reviews/key-epochs-review.md) | Can key rotation or a supermajority tag a client, lose a receipt or keep a share? |
 | [rosters](reviews/rosters.md) | Can a roster change tag a client, admit a forged roster or lose a receipt? |
 | [pool-promises](reviews/pool-promises.md) | Can a lost worker lose a receipt or cause a wrong answer? |
+| [release-pools](reviews/release-pools.md) | Do pools, admission by capacity and settlement in ranges keep the promises? |
 | Leads in [storage](reviews/leads-storage.md), [mixing](reviews/leads-mixing.md), [wallets](reviews/leads-wallet.md) and [audit tools](reviews/leads-audit.md) | Which suspected bugs of release 0.3.0 were real? |
 
 ## Replaced designs

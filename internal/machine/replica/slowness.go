@@ -70,7 +70,9 @@ func (r *Replica) endSelfTest(result machine.Result) bool {
 	if !isMeasurement || measured.DiagnosedRound != selfTestRound {
 		return false
 	}
-	r.slowness.isSelfTestRunning = false
+	if r.slowness.isSelfTestRunning = false; measured.HasFailed {
+		return true
+	}
 	r.cascade.GetMeter().ObserveSelfTest()
 	r.slowness.speed.addSample(measured.RowDecodeTime, r.env.Uptime)
 	r.detector.SetRowTimeConclusive(r.cascade.GetMeter().IsSelfTestConclusive())

@@ -40,6 +40,7 @@ func (m *Mixer) startSpeedMeasurement(spec job.MeasureSpeed) {
 			return speedMethod.Call(ctx, layout.Workers[index], spec)
 		})
 		if err != nil || len(samples) == 0 {
+			m.Deliver(job.SpeedMeasured{DiagnosedRound: spec.DiagnosedRound, HasFailed: true})
 			return
 		} else if spec.UsesAllWorkers {
 			m.updateBalance(layout, samples, spec.RowCount)

@@ -3,6 +3,7 @@ package workertest
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -111,6 +112,21 @@ func TestOneMachineAcceptsRoundsAsLargeAsAnEqualPool(t *testing.T) {
 			return errors.New(summary)
 		}
 		t.Log(summary)
+		return nil
+	})
+}
+
+// The outage outlasts the interval of the self-tests, so one of them fails.
+func TestSelfTestsResumeAfterALostWorker(t *testing.T) {
+	c := startCluster(t, 1)
+	c.FindProcess(c.ListWorkers()[0]).Kill()
+	c.WaitForRound(2, c.Client.GetOpenRound()+3)
+	c.StartWorkers(c.ListWorkers()...)
+	c.WaitUntil(func() error { return checkWholePool(c, 1) })
+	c.WaitUntil(func() error {
+		if slow := c.GetStatus(1).ObservedSlow; slices.Contains(slow, 1) {
+			return fmt.Errorf("operator 1 observes the operators %v as slow, expected that its self-tests end", slow)
+		}
 		return nil
 	})
 }

@@ -244,6 +244,8 @@ type MeasureSpeed struct {
 type SpeedMeasured struct {
 	RowDecodeTime  time.Duration
 	DiagnosedRound uint64
+	// HasFailed says that the pool has no layout, or has lost it meanwhile. RowDecodeTime is then 0.
+	HasFailed bool
 }
 
 // Discard cancels the jobs and releases the files of all rounds up to LastRound.
