@@ -16,7 +16,7 @@ took 218 s. Its memory limit covered one round, so a backlog took every operator
 
 The last two were not built. An entry uses the first two in different places:
 
-- **A round that waits for no other** may have 60 s of rows at the self-test's rate. Heartbeats carry each operator's time for a row, and the fifth-lowest counts. It lies between those of
+- **A round that waits for no other** may have 60 s of rows at the self-test's rate. Heartbeats carry each operator's time for a row, and the fifth-lowest of those that are up counts. It lies between those of
   two honest operators, whatever four others report. With ten-minute rounds, no round waits while the deadline holds, so liars have no effect.
 - **A round that waits** must end within 60 s of its cutoff by the observed durations. Liars that delay a round do lower this capacity, for as long as the backlog really exists.
 

@@ -12,30 +12,37 @@ import (
 // SetMaxRowCount sets the size of the largest round that fits this operator's memory. 0 means unlimited.
 func (d *Detector) SetMaxRowCount(rowCount int) { d.peers[d.env.Self].maxRowCount = rowCount }
 
-// GetMaxRowCount returns the size of the largest round that fits the memory of this operator, and of a quorum.
-// A peer that has reported no size counts as unlimited. No minority can lower the result.
+// GetMaxRowCount returns the size of the largest round that fits the memory of this operator, and of a quorum of
+// shufflers. A peer that has reported no size counts as unlimited. No minority can lower the result.
 func (d *Detector) GetMaxRowCount() int {
-	var rowCounts []int
-	for _, state := range d.peers[1:] {
-		rowCounts = append(rowCounts, cmp.Or(max(state.maxRowCount, 0), math.MaxInt))
+	getRowCount := func(state *peer) int { return cmp.Or(max(state.maxRowCount, 0), math.MaxInt) }
+	rowCounts := listShufflerValues(d, getRowCount)
+	return min(getRowCount(&d.peers[d.env.Self]), rowCounts[max(len(rowCounts)-d.env.Quorum(), 0)])
+}
+
+// listShufflerValues returns the sorted values of this operator and of each peer that would get a turn in a cascade.
+// The others' last reports would admit a round that only they can mix.
+func listShufflerValues[Value cmp.Ordered](d *Detector, getValue func(*peer) Value) []Value {
+	values := make([]Value, 0, len(d.peers))
+	for operator := 1; operator < len(d.peers); operator++ {
+		if operator == d.env.Self || !d.IsExcluded(operator) {
+			values = append(values, getValue(&d.peers[operator]))
+		}
 	}
-	ownCount := rowCounts[d.env.Self-1]
-	slices.Sort(rowCounts)
-	return min(ownCount, rowCounts[len(rowCounts)-d.env.Quorum()])
+	slices.Sort(values)
+	return values
 }
 
 // SetRowTime sets the time that this operator's machines need for each row of a round. 0 means unknown.
 func (d *Detector) SetRowTime(rowTime time.Duration) { d.peers[d.env.Self].rowTime = rowTime }
 
-// GetRowTime returns the time for each row that a quorum achieves. An operator that has reported none counts
-// with this operator's. Whatever a minority reports, the result lies between those of two honest operators.
+// GetRowTime returns the time for each row that a quorum of shufflers achieves. An operator that has reported none
+// counts with this operator's. Whatever a minority reports, the result lies between those of two honest operators.
 func (d *Detector) GetRowTime() time.Duration {
-	var rowTimes []time.Duration
-	for _, state := range d.peers[1:] {
-		rowTimes = append(rowTimes, cmp.Or(max(state.rowTime, 0), d.peers[d.env.Self].rowTime))
-	}
-	slices.Sort(rowTimes)
-	return rowTimes[d.env.Quorum()-1]
+	rowTimes := listShufflerValues(d, func(state *peer) time.Duration {
+		return cmp.Or(max(state.rowTime, 0), d.peers[d.env.Self].rowTime)
+	})
+	return rowTimes[min(d.env.Quorum(), len(rowTimes))-1]
 }
 
 // SetRowTimeConclusive sets whether the argument of SetRowTime rests on enough self-tests to exclude this operator.

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"petrel.example/petrel/internal/machine"
 	"petrel.example/petrel/internal/machine/machinetest"
 )
 
@@ -53,6 +54,36 @@ func TestRowTimeLiesBetweenThoseOfHonestOperators(t *testing.T) {
 		d := newReportedDetector((*Detector).SetRowTime, 30, test.peerTimes)
 		if actual := d.GetRowTime(); actual != test.expected {
 			t.Errorf("%+v: %v", test, actual)
+		}
+	}
+}
+
+// Operators 2 to 5 have reported large machines, and then stopped. The others must mix the round.
+func TestCapacityIgnoresOperatorsThatAreDown(t *testing.T) {
+	d := New(machinetest.NewEnv(1, 9))
+	d.SetMaxRowCount(900)
+	d.SetRowTime(10)
+	for _, test := range []struct {
+		situation        string
+		heardPeers       []int
+		expectedRowCount int
+		expectedRowTime  time.Duration
+	}{
+		{"all are up", []int{2, 3, 4, 5, 6, 7, 8, 9}, 900, 10},
+		{"four are down", []int{6, 7, 8, 9}, 60, 90},
+		{"no quorum is up", []int{7, 8}, 70, 80},
+	} {
+		d.env.Uptime += 2 * maxTimeout
+		for _, peer := range test.heardPeers {
+			heartbeat := Heartbeat{Heard: ^machine.OperatorSet(0), MaxRowCount: 900, RowTime: 10}
+			if peer > 5 {
+				heartbeat.MaxRowCount, heartbeat.RowTime = 10*peer, time.Duration(10*peer)
+			}
+			d.HandleHeartbeat(peer, heartbeat)
+		}
+		rowCount, rowTime := d.GetMaxRowCount(), d.GetRowTime()
+		if rowCount != test.expectedRowCount || rowTime != test.expectedRowTime {
+			t.Errorf("%+v: %d rows, and %v for each", test, rowCount, rowTime)
 		}
 	}
 }
