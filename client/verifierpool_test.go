@@ -146,3 +146,19 @@ func TestPoolChangesNoVerdict(t *testing.T) {
 		t.Errorf("OnRetry received %q, expected a report of the other secret", text)
 	}
 }
+
+func TestPoolVerifiesARoundAfterARosterChange(t *testing.T) {
+	runForEachRosterPlan(t, func(t *testing.T, cluster *apitest.Cluster, label uint64) {
+		cluster.PublishThrough(label - 1)
+		var workerLog, retries lineLog
+		secretPath := writeWorkerSecret(t, "d")
+		address, _ := startVerifyWorker(t, secretPath, &workerLog)
+		pool := requireValue(transcript.NewPool(secretPath, address))
+		c := newClient(t, cluster, client.Options{VerifierPool: pool, OnRetry: retries.addError})
+		requireValue(c.Submit(t.Context(), generateSubmission(cluster, label)))
+		requireValue(c.GetVerifiedOutputs(t.Context(), cluster.PublishRound().Header.Header))
+		if text := workerLog.takeText(); !strings.Contains(text, "checked a range") {
+			t.Errorf("the worker logged %q and OnRetry received %q, expected a checked range", text, retries.takeText())
+		}
+	})
+}
