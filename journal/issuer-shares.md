@@ -31,12 +31,13 @@ An entry does not know what the others have in transit. The first version only l
 In 3 of 10 runs of `TestFloodAtAllEntriesLeavesTheShare`, the flood took 32 or 33 of the other issuer's 100 rows: a batch leaves the transit count once a quorum holds it, and an entry outside that quorum acts on an old count.
 A reserve now stays open until the label exceeds `max_round_size` by a quarter. The test then passed 40 of 40 runs with the whole share. A label could already exceed that size by half.
 
+A malicious entry could push a label past that quarter, so the unused part of a reserve now stays open at any size. We had feared for the limit of twice `max_round_size` receipts.
+By our argument it holds: honest entries give all issuers together `max_round_size` rows, and each at most twice its part through their lag. The counts are [stored with the batches](bugs/restart-forgets-late-submissions.md), so a restart opens no reserve again.
+
 On five operator processes with pools and a `max_round_size` of 800, one issuer sent 3,000 submissions and got 701 receipts. A second then got all of its 100.
 
 ## Limits
 
 - The mixing capacity has no such allowance, because it stands for memory and the deadline. There, a lagging entry can give away what arrives during its lag.
-- The counts are not stored. An entry that has restarted during a label takes every reserve for unused, and can let a wallet use its share a second time.
-- A malicious entry ignores the rule. With a flooding issuer's submissions, it can push a label past the quarter, and so close the other shares: [the review](reviews/tokens.md) did that with 30 rows and a limit of 80.
-  Shares without that bound would break the limit of twice `max_round_size` receipts, and a larger flood would still use up the mixing capacity.
+- Malicious entries ignore the rule, and [can fill the mixing capacity](bugs/malicious-entry-closes-share.md).
 - A full disk or a late round stops all issuers alike.

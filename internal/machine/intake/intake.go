@@ -155,7 +155,8 @@ func (m *Machine) storeBatch(verified BatchVerified) {
 	} else {
 		m.env.Start(IndexBatch{header, verified.IDs, stripHead(verified.BodyRecord, protocol.SubmissionSize), verified.Digests,
 			verified.IssuerNumbers, m.env.Configuration.Settings(tip.Label).MaxRoundSize})
-		stored.encodedIDs = verified.IDs
+		stored.encodedIDs, stored.IssuerNumbers = verified.IDs, verified.IssuerNumbers
+		stored.IsLate = tip.Label <= m.progress.ClosedRound
 	}
 	for _, held := range label.insertBatch(stored) {
 		m.holders.applyEarlyHolders(label, held)

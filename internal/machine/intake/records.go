@@ -41,6 +41,9 @@ type headerRecord struct {
 	Acks    []protocol.Signature `cbor:",omitempty"`
 	// IsOnWorkers says that the batch has no body record.
 	IsOnWorkers bool `cbor:",omitempty"`
+	// IsLate and IssuerNumbers are those of StoredBatch.
+	IsLate        bool     `cbor:",omitempty"`
+	IssuerNumbers []uint16 `cbor:",omitempty"`
 }
 
 // isExcess reports whether the batch is beyond the first quota of its source.
@@ -165,9 +168,20 @@ func scanShard(records Records, prefix string, recordSize int, label uint64, sha
 	})
 }
 
-// ScanHeaders calls visit for every stored batch. isExcess is set if its job was IndexExcessBatch.
-func ScanHeaders(records Records, visit func(header protocol.BatchHeader, isExcess bool) error) error {
-	return scanHeaderRecords(records, func(record headerRecord) error { return visit(record.Batch.Header, record.isExcess()) })
+// StoredBatch is what a new process needs of a batch to count its submissions as the previous one did.
+type StoredBatch struct {
+	Header protocol.BatchHeader
+	// IsExcess says that its job was IndexExcessBatch. IsLate says that it was stored after the close of its label's round.
+	IsExcess, IsLate bool
+	IssuerNumbers    []uint16 // Those of IndexBatch.
+}
+
+// ScanHeaders calls visit for every stored batch.
+func ScanHeaders(records Records, visit func(StoredBatch)) error {
+	return scanHeaderRecords(records, func(record headerRecord) error {
+		visit(StoredBatch{record.Batch.Header, record.isExcess(), record.IsLate, record.IssuerNumbers})
+		return nil
+	})
 }
 
 func scanHeaderRecords(records Records, visit func(headerRecord) error) error {

@@ -175,7 +175,7 @@ func (l labelRoom) selectCandidates(candidates []*candidate) (accepted []*candid
 			c.problem = l.Problem
 		}
 	}
-	accepted = append(accepted, copies[:min(len(copies), max(l.Quota-len(accepted), 0))]...)
+	accepted = append(accepted, copies[:min(len(copies), max(l.Quota-l.ReservedCount-len(accepted), 0))]...)
 	count := min(len(accepted), l.TransitCapacity)
 	refuseAll(accepted[count:], problemPaced)
 	return accepted[:count]

@@ -144,6 +144,11 @@ func (c *cluster) startNode(self int) {
 	c.nodes[self].Store(n)
 }
 
+func (c *cluster) restartNode(self int) {
+	c.getNode(self).stop()
+	c.startNode(self)
+}
+
 func (c *cluster) runAfterLinkDelay(deliver func()) {
 	if delay := time.Duration(c.linkDelay.Load()); delay > 0 {
 		time.AfterFunc(delay, deliver)

@@ -22,7 +22,7 @@ type indexedBatch struct {
 	// digests holds the SHA-256 of each verified submission, unless the batch was stored
 	// before this process started.
 	digests []protocol.Hash
-	// issuerNumbers is empty for such a batch too, and if the label has no shares.
+	// issuerNumbers is empty if the label has no shares.
 	issuerNumbers []uint16
 	// hasAcks is closed once acks holds a quorum.
 	hasAcks chan struct{}
@@ -41,8 +41,11 @@ type indexedBatch struct {
 	tree weak.Pointer[roundrecord.Tree]
 }
 
-func newIndexedBatch(header protocol.BatchHeader, encodedIDs []byte, digests []protocol.Hash) *indexedBatch {
-	return &indexedBatch{header: header, tip: roundrecord.NewTip(header), encodedIDs: encodedIDs, digests: digests, hasAcks: make(chan struct{})}
+func newIndexedBatch(
+	header protocol.BatchHeader, encodedIDs []byte, digests []protocol.Hash, issuerNumbers []uint16,
+) *indexedBatch {
+	return &indexedBatch{header: header, tip: roundrecord.NewTip(header), encodedIDs: encodedIDs, digests: digests,
+		issuerNumbers: issuerNumbers, hasAcks: make(chan struct{})}
 }
 
 func (b *indexedBatch) decodeIDs() []protocol.SubmissionID {
@@ -119,6 +122,13 @@ type labelIndex struct {
 	issuerCounts, sealedIssuerCounts map[uint16]int
 }
 
+// recordCutoff makes all later entries late ones. Only its first call counts.
+func (l *labelIndex) recordCutoff() {
+	if l.sealedIssuerCounts == nil {
+		l.sealedCount, l.sealedIssuerCounts = len(l.entries), maps.Clone(l.issuerCounts)
+	}
+}
+
 // index maps the IDs of unpublished labels to their batches. It is also the cache
 // of positive verdicts.
 type index struct {
@@ -135,33 +145,36 @@ func newIndex(self int) *index {
 }
 
 func (x *index) loadBatches(records intake.Records) error {
-	var headers []protocol.BatchHeader
-	err := intake.ScanHeaders(records, func(header protocol.BatchHeader, isExcess bool) error {
-		if isExcess {
-			x.addExcessBatch(roundrecord.NewTip(header))
-		} else {
-			headers = append(headers, header)
+	var onTime, late []intake.StoredBatch
+	err := intake.ScanHeaders(records, func(stored intake.StoredBatch) {
+		switch {
+		case stored.IsExcess:
+			x.addExcessBatch(roundrecord.NewTip(stored.Header))
+		case stored.IsLate:
+			late = append(late, stored)
+		default:
+			onTime = append(onTime, stored)
 		}
-		return nil
 	})
 	if err != nil {
 		return err
 	}
-	for _, header := range headers {
-		ids, err := intake.ReadIDs(records, roundrecord.NewTip(header))
+	for _, stored := range append(onTime, late...) {
+		ids, err := intake.ReadIDs(records, roundrecord.NewTip(stored.Header))
 		if err != nil {
 			return err
 		}
-		x.addBatch(newIndexedBatch(header, ids, nil))
+		if stored.IsLate {
+			x.openLabel(stored.Header.Label).recordCutoff()
+		}
+		x.addBatch(newIndexedBatch(stored.Header, ids, nil, stored.IssuerNumbers))
 	}
 	return nil
 }
 
 func (x *index) addStoredBatch(job intake.IndexBatch) {
 	if x.findBatch(roundrecord.NewTip(job.Header)) == nil {
-		batch := newIndexedBatch(job.Header, job.IDs, job.Digests)
-		batch.issuerNumbers = job.IssuerNumbers
-		x.addBatch(batch)
+		x.addBatch(newIndexedBatch(job.Header, job.IDs, job.Digests, job.IssuerNumbers))
 	}
 }
 
@@ -293,7 +306,7 @@ func (x *index) recordCutoffs(previousRound, sealedRound uint64) {
 	defer x.mutex.Unlock()
 	for number, label := range x.labels {
 		if previousRound < number && number <= sealedRound {
-			label.sealedCount, label.sealedIssuerCounts = len(label.entries), maps.Clone(label.issuerCounts)
+			label.recordCutoff()
 		}
 	}
 }

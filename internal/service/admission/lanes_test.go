@@ -42,7 +42,7 @@ func TestBacklogLimitsDelayAndKeepsThroughput(t *testing.T) {
 			if lane.assessBacklog(now, true, maxDelay) != nil {
 				continue
 			}
-			batch := newIndexedBatch(protocol.BatchHeader{Count: batchSize}, nil, nil)
+			batch := newIndexedBatch(protocol.BatchHeader{Count: batchSize}, nil, nil, nil)
 			lane.addBatch(sentBatch{indexedBatch: batch, sendTime: now})
 			idleTime = now.Add(max(idleTime.Sub(now), 0) + time.Duration(batchSize)*time.Second/time.Duration(test.ackRate))
 			ackTimes[batch] = idleTime.Add(test.latency)
@@ -57,7 +57,7 @@ func TestBacklogLimitsDelayAndKeepsThroughput(t *testing.T) {
 func TestWaitForMinimumIsNoBacklog(t *testing.T) {
 	var lane ownLane
 	start := time.Now()
-	lane.addBatch(sentBatch{indexedBatch: newIndexedBatch(protocol.BatchHeader{Count: 50_000}, nil, nil), sendTime: start})
+	lane.addBatch(sentBatch{indexedBatch: newIndexedBatch(protocol.BatchHeader{Count: 50_000}, nil, nil, nil), sendTime: start})
 	coverTime := start.Add(5 * time.Minute)
 	if lane.assessBacklog(coverTime, false, time.Second) != nil || lane.assessBacklog(coverTime.Add(loadCheckInterval), true, time.Second) != nil {
 		t.Error("the lane is backed up by its wait for cover")
@@ -112,7 +112,7 @@ func TestCongestedLinkRefusesNewAndWaitingSubmissions(t *testing.T) {
 func TestBatchThatAQuorumHoldsIsNoBacklog(t *testing.T) {
 	for _, isDelivered := range []bool{false, true} {
 		service, sendTime := &Service{index: newIndex(1)}, time.Now()
-		lane, batch := new(ownLane), newIndexedBatch(protocol.BatchHeader{Label: 1}, nil, nil)
+		lane, batch := new(ownLane), newIndexedBatch(protocol.BatchHeader{Label: 1}, nil, nil, nil)
 		service.index.addBatch(batch)
 		batch.header.Count = 2 * maxBatchSize
 		lane.addBatch(sentBatch{batch, nil, sendTime, sendTime.Add(time.Hour)})
@@ -184,7 +184,7 @@ func TestSlowUploadGetsAReceiptThatFitsTheReplyTime(t *testing.T) {
 func TestEntryThatLacksCPUTimeDoesNotExtendAReply(t *testing.T) {
 	for lag, expected := range map[time.Duration]time.Duration{maxTimeoutLag: maxReplyExtension - maxTimeoutLag, 2 * maxTimeoutLag: 0} {
 		synctest.Test(t, func(t *testing.T) {
-			start, batch := time.Now(), newIndexedBatch(protocol.BatchHeader{}, nil, nil)
+			start, batch := time.Now(), newIndexedBatch(protocol.BatchHeader{}, nil, nil, nil)
 			batch.deliveryTime.Store(&start)
 			if (&Service{verifier: new(verifier)}).waitForDeferredAcks([]*candidate{{entry: entry{batch: batch}}}, start.Add(-lag), maxReplyExtension); time.Since(start) != expected {
 				t.Errorf("lag %v: waited for %v, expected %v", lag, time.Since(start), expected)

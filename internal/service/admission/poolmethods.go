@@ -81,6 +81,8 @@ type labelRoom struct {
 	labelScreening
 	// Quota also counts copies. Submissions beyond TransitCapacity must wait for earlier batches.
 	Quota, TransitCapacity int
+	// ReservedCount is the unused part of the issuers' shares, which copies must leave of Quota.
+	ReservedCount int `cbor:",omitempty"`
 	// Issuers is indexed by issuer number. It is empty if the label has no shares.
 	Issuers []issuerRoom `cbor:",omitempty"`
 	// DeliveryDelay is how long the oldest batch of the label's lane has waited for a quorum of holders.

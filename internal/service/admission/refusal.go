@@ -85,12 +85,12 @@ func (c conditions) checkLabel(label uint64) *wire.Problem {
 }
 
 // getCapacity returns how many new submissions of label this entry can promise
-// to publish, and the refusal for those beyond that. excessCount of them may exceed max_round_size.
-func (s *Service) getCapacity(c conditions, label uint64, excessCount int) (capacity int, problem *wire.Problem) {
+// to publish, and the refusal for those beyond that. reservedCount of them may exceed max_round_size.
+func (s *Service) getCapacity(c conditions, label uint64, reservedCount int) (capacity int, problem *wire.Problem) {
 	maxRoundSize := c.window.Configuration.Settings(label).MaxRoundSize
 	// Peers ack at most max_round_size submissions of one source, rebatched copies included.
 	ownCount, batchCount := s.index.countOwn(label)
-	capacity = maxRoundSize - max(s.CountSubmissions(label)-excessCount, ownCount)
+	capacity = min(max(maxRoundSize-s.CountSubmissions(label), reservedCount), maxRoundSize-ownCount)
 	problem = wire.NewProblem(wire.CodeRoundFull, "label %d has reached max_round_size %d", label, maxRoundSize).
 		WithRetryAfter(backlogRetryDelay)
 	applyLimit := func(limit int, refusal *wire.Problem) {
@@ -122,8 +122,8 @@ func (s *Service) getCapacity(c conditions, label uint64, excessCount int) (capa
 }
 
 // screenLabel is getCapacity for submissions that have arrived, and so warns of a limit that an administrator can raise.
-func (s *Service) screenLabel(c conditions, label uint64) (screened labelScreening) {
-	screened.Capacity, screened.Problem = s.getCapacity(c, label, countReservedRows(c.window.Configuration.Settings(label)))
+func (s *Service) screenLabel(c conditions, label uint64, reservedCount int) (screened labelScreening) {
+	screened.Capacity, screened.Problem = s.getCapacity(c, label, reservedCount)
 	if screened.Capacity == 0 && screened.Problem.Reason != "" {
 		s.capacityWarnings.Do(func() {
 			s.config.Logger.Warn("refusing new submissions", "label", label, "limit", screened.Problem.Reason,

@@ -27,3 +27,18 @@ func TestRoundStaysWithinMaxRowCount(t *testing.T) {
 		c.checkSubmit(1, wire.CodeOverloaded, c.network.GenerateSubmissions(label, 1)...)
 	}
 }
+
+func TestRestartedEntryCountsTheLateSubmissionsOfTheNextRound(t *testing.T) {
+	const maxRowCount, lateCount = 5, 3
+	c := newCluster(t, 3)
+	c.checkSubmit(1, codeReceipt, c.network.GenerateSubmissions(1, maxRowCount)...)
+	c.closeRound(1)
+	c.checkSubmit(1, codeReceipt, c.network.GenerateSubmissions(1, lateCount)...)
+	c.getNode(1).runStep(func(m *intake.Machine) { m.Forget(1) })
+	c.restartNode(1)
+	c.getNode(1).health.Store(&Health{HasQuorum: true, MaxRowCount: maxRowCount})
+	counts := c.submitAll(t.Context(), 1, c.network.GenerateSubmissions(2, maxRowCount))
+	if counts[codeReceipt] != maxRowCount-lateCount {
+		t.Errorf("results %v, expected %d receipts", counts, maxRowCount-lateCount)
+	}
+}

@@ -40,7 +40,9 @@ func (s *Service) screenIDs(labels []uint64, ids []protocol.SubmissionID) screen
 func (s *Service) getRoom(current conditions, label uint64) labelRoom {
 	s.deleteLanesBelow(current.window.ClosedRound)
 	s.replaceExcessLane(label)
-	room := labelRoom{labelScreening: s.screenLabel(current, label), TransitCapacity: s.getTransitCapacity(current, label)}
+	room := labelRoom{ReservedCount: s.countReservedRows(current, label)}
+	room.labelScreening = s.screenLabel(current, label, room.ReservedCount)
+	room.TransitCapacity = s.getTransitCapacity(current, label)
 	room.Issuers = s.getIssuerRooms(current, label, room.Capacity)
 	room.DeliveryDelay = time.Duration(s.openLane(label).deliveryDelay.Load())
 	if !s.hasBacklog(current, label) {
@@ -67,8 +69,7 @@ func (s *Service) appendParcel(stored storedParcel) (batch *indexedBatch, proble
 		return nil, problemPaced, fitsCapacity
 	}
 	signed := s.openLane(label).Append(s.config.Signer, count, stored.IDRoot, stored.Key.BodyHash)
-	batch = newIndexedBatch(signed.Header, stored.Body.IDs, stored.Body.digests)
-	batch.issuerNumbers = stored.Body.IssuerNumbers
+	batch = newIndexedBatch(signed.Header, stored.Body.IDs, stored.Body.digests, stored.Body.IssuerNumbers)
 	verified := storedBatch{Sender: s.config.Self, Batch: signed, Body: stored.Body}.newResult()
 	if verified.IsOnWorkers {
 		batch.isSynced, batch.signature = make(chan struct{}), signed.Signature

@@ -32,13 +32,37 @@ func countSenders(settings protocol.Settings) int {
 	return len(settings.Issuers)
 }
 
-// countReservedRows returns the size of all shares. An entry that lags the others can let an issuer take the reserves,
-// so a share stays open until the label exceeds max_round_size by that much.
-func countReservedRows(settings protocol.Settings) int {
+// countReservedRows returns the unused part of the shares of label. It stays open beyond max_round_size,
+// because a malicious entry, or one that lags the others, can let an issuer take more than the reserves leave.
+func (s *Service) countReservedRows(current conditions, label uint64) int {
+	settings := current.window.Configuration.Settings(label)
 	if countSenders(settings) < 2 {
 		return 0
 	}
-	return settings.MaxRoundSize / reservedShareDivisor
+	_, totalReserve := listReserves(settings, s.countByIssuer(current, label, false), settings.MaxRoundSize)
+	return totalReserve
+}
+
+// countByIssuer returns the number of each issuer's IDs in label, or only of those after its cutoff.
+func (s *Service) countByIssuer(current conditions, label uint64, onlyLate bool) map[protocol.PublicKey]int {
+	counts := map[protocol.PublicKey]int{}
+	for number, issuer := range current.window.Configuration.Settings(label).Issuers {
+		counts[issuer] = s.index.countIssuerIDs(label, uint16(number), onlyLate)
+	}
+	return counts
+}
+
+// listReserves returns the unused share of limit rows for each issuer number, and their sum.
+func listReserves(
+	settings protocol.Settings, countsByIssuer map[protocol.PublicKey]int, limit int,
+) (reserves []int, totalReserve int) {
+	share := min(limit, settings.MaxRoundSize) / (reservedShareDivisor * countSenders(settings))
+	reserves = make([]int, len(settings.Issuers)+1)
+	for number, issuer := range settings.Issuers {
+		reserves[number] = max(share-countsByIssuer[issuer], 0)
+		totalReserve += reserves[number]
+	}
+	return reserves, totalReserve
 }
 
 // numberIssuers sets the issuerNumber of each candidate whose label has shares. It verifies no signature.
@@ -82,12 +106,7 @@ func limitByShares(
 	countsByIssuer map[protocol.PublicKey]int,
 	usedCount, freeCount int,
 ) {
-	share := min(usedCount+freeCount, settings.MaxRoundSize) / (reservedShareDivisor * countSenders(settings))
-	reserves, totalReserve := make([]int, len(capacities)), 0
-	for number, issuer := range settings.Issuers {
-		reserves[number] = max(share-countsByIssuer[issuer], 0)
-		totalReserve += reserves[number]
-	}
+	reserves, totalReserve := listReserves(settings, countsByIssuer, usedCount+freeCount)
 	for number, reserve := range reserves {
 		capacities[number] = min(capacities[number], reserve+max(freeCount-totalReserve, 0))
 	}
@@ -97,22 +116,16 @@ func limitByShares(
 // max_round_size limits a label, and the mixing capacity a round, which also takes the late submissions of the label
 // before.
 func (s *Service) getIssuerRooms(current conditions, label uint64, capacity int) (rooms []issuerRoom) {
-	configuration, closedRound := current.window.Configuration, current.window.ClosedRound
-	settings := configuration.Settings(label)
+	settings, closedRound := current.window.Configuration.Settings(label), current.window.ClosedRound
 	if countSenders(settings) < 2 {
 		return nil
 	}
-	labelCounts, roundCounts := map[protocol.PublicKey]int{}, map[protocol.PublicKey]int{}
-	addCounts := func(sums map[protocol.PublicKey]int, label uint64, onlyLate bool) {
-		for number, issuer := range configuration.Settings(label).Issuers {
-			sums[issuer] += s.index.countIssuerIDs(label, uint16(number), onlyLate)
-		}
-	}
 	round := max(label, closedRound+1)
-	addCounts(labelCounts, label, false)
-	addCounts(roundCounts, round, false)
+	labelCounts, roundCounts := s.countByIssuer(current, label, false), s.countByIssuer(current, round, false)
 	if round == closedRound+1 {
-		addCounts(roundCounts, closedRound, true)
+		for issuer, lateCount := range s.countByIssuer(current, closedRound, true) {
+			roundCounts[issuer] += lateCount
+		}
 	}
 	capacities, labelCount := slices.Repeat([]int{capacity}, len(settings.Issuers)+1), s.CountSubmissions(label)
 	limitByShares(capacities, settings, labelCounts, labelCount, settings.MaxRoundSize-labelCount)

@@ -9,6 +9,7 @@ import (
 
 	"petrel.example/petrel/client/wire"
 	"petrel.example/petrel/internal/machine/intake"
+	"petrel.example/petrel/internal/testing/knownbug"
 	"petrel.example/petrel/internal/testing/testnet"
 	"petrel.example/petrel/protocol"
 )
@@ -106,4 +107,56 @@ func TestLateSubmissionsLeaveTheShareOfTheNextRound(t *testing.T) {
 		c.checkSubmit(1, wire.CodeRoundFull, c.network.GenerateSubmissions(label, 1)...)
 	}
 	c.checkSubmit(1, codeReceipt, c.generateSecondIssuers(2, 10)...)
+}
+
+// floodAsSource3 gives operator one batch of the malicious operator 3, and returns its submissions.
+func (c sharedCluster) floodAsSource3(operator, count int) []*protocol.Submission {
+	submissions := c.network.GenerateSubmissions(1, count)
+	batch := c.network.NewBatch(3, submissions)
+	c.getNode(operator).ReceiveFrame(3, encodeFrame(batch))
+	c.waitUntil("the batch is stored", func() bool { return c.getNode(operator).IsPending(batch.IDs[0]) })
+	return submissions
+}
+
+func TestMaliciousEntryCannotCloseAShare(t *testing.T) {
+	c := newSharedCluster(t, 80)
+	c.checkSubmit(1, codeReceipt, c.network.GenerateSubmissions(1, 70)...)
+	c.floodAsSource3(1, 80)
+	c.checkSubmit(1, wire.CodeRoundFull, c.network.GenerateSubmissions(1, 1)...)
+	second := c.generateSecondIssuers(1, 11)
+	c.checkSubmit(1, codeReceipt, second[:10]...)
+	c.checkSubmit(1, wire.CodeRoundFull, second[10])
+}
+
+// Operator 2 has another quota of operator 3, so operator 1 must put the copies into its own lane.
+func TestCopiesOfAMaliciousEntryLeaveTheQuotaForAShare(t *testing.T) {
+	c := newSharedCluster(t, 80)
+	c.getNode(3).stop()
+	c.floodAsSource3(2, 80)
+	c.submitAll(t.Context(), 1, c.floodAsSource3(1, 80))
+	if ownCount, _ := c.getNode(1).index.countOwn(1); ownCount != 70 {
+		t.Errorf("operator 1 has batched %d copies, expected 70", ownCount)
+	}
+	c.checkSubmit(1, codeReceipt, c.generateSecondIssuers(1, 10)...)
+}
+
+func TestRestartedEntryGivesNoShareTwice(t *testing.T) {
+	c := newSharedCluster(t, 80)
+	c.checkSubmit(1, codeReceipt, c.network.GenerateSubmissions(1, 70)...)
+	c.restartNode(1)
+	c.checkSubmit(1, wire.CodeRoundFull, c.network.GenerateSubmissions(1, 1)...)
+	c.checkSubmit(1, codeReceipt, c.generateSecondIssuers(1, 10)...)
+}
+
+// The capacity stands for memory and the deadline, so no share exceeds it.
+func TestMaliciousEntryCannotCloseAShareOfTheCapacity(t *testing.T) {
+	const maxRowCount = 80
+	c := newSharedCluster(t, 10_000)
+	c.getNode(1).health.Store(&Health{HasQuorum: true, MaxRowCount: maxRowCount})
+	c.floodAsSource3(1, maxRowCount)
+	var violation error
+	if problem := c.getNode(1).Submit(t.Context(), encodeAll(c.generateSecondIssuers(1, 1)))[0].Problem; problem != nil {
+		violation = problem
+	}
+	knownbug.ExpectFailure(t, "malicious-entry-closes-share", "exceed the operators' memory", violation)
 }

@@ -23,7 +23,7 @@ func TestReplyExtensionLeavesRoomForARecentStall(t *testing.T) {
 			for age := test.age; age >= 0; age -= loadCheckInterval {
 				s.stalls.addTick(start.Add(-age))
 			}
-			batch := newIndexedBatch(protocol.BatchHeader{}, nil, nil)
+			batch := newIndexedBatch(protocol.BatchHeader{}, nil, nil, nil)
 			batch.deliveryTime.Store(&start)
 			s.waitForDeferredAcks([]*candidate{{entry: entry{batch: batch}}}, start, maxReplyExtension)
 			if elapsed := time.Since(start); (elapsed - test.expected).Abs() > time.Millisecond {

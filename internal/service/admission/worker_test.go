@@ -142,7 +142,8 @@ func TestFailedLookupBatchesNothing(t *testing.T) {
 	p, submissions := c.startPool(c.openDisks(2)...), c.network.GenerateSubmissions(1, 2)
 	c.submitToWorker(p.workers[0], submissions[0])
 	screenMethod.Handle(p.coordinator.Mux, func(context.Context, screenRequest) (screening, error) {
-		return screening{Labels: map[uint64]labelRoom{1: {labelScreening{Capacity: 2}, 2, 2, nil, 0}}}, context.DeadlineExceeded
+		room := labelRoom{labelScreening: labelScreening{Capacity: 2}, Quota: 2, TransitCapacity: 2}
+		return screening{Labels: map[uint64]labelRoom{1: room}}, context.DeadlineExceeded
 	})
 	counts, _ := c.submitToWorker(p.workers[1], submissions...)
 	if ownCount, _ := c.getNode(1).index.countOwn(1); counts[wire.CodeRecovering] != 2 || ownCount != 1 {
