@@ -1,7 +1,6 @@
 package operator
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -147,17 +146,10 @@ func (n *node) getRosters(round uint64) (*protocol.Network, error) {
 		return network, nil
 	}
 	published, err := n.archive.GetRound(round)
-	if err != nil || published.NextRosterID.IsZero() {
+	if err != nil {
 		return network, err
 	}
-	for _, adopted := range n.loop.GetStatus().Configuration.Amendments(round) {
-		if amendment := adopted.Amendment; amendment.IsRosterKey() && amendment.Key.Roster == published.NextRosterID {
-			change := protocol.RosterChange{Roster: *amendment.Roster, Header: published.SignedHeader}
-			extended, err := network.ExtendRosters(append(network.ListRosterChangesUpTo(round), change))
-			return cmp.Or(extended, network), err
-		}
-	}
-	return network, fmt.Errorf("no amendment has the next roster %s of round %d", published.NextRosterID, round)
+	return rosterchange.AddNextRoster(network, n.loop.GetStatus().Configuration.Amendments(round), published.SignedHeader)
 }
 
 // adoptOwnRound gives the tracker the latest published round, if that can matter to a roster change.
@@ -169,14 +161,11 @@ func (n *node) adoptOwnRound() error {
 	if round <= history.Header.Round || !isChanging {
 		return nil
 	}
-	published, roundErr := n.archive.GetRound(round)
-	network, err := n.getRosters(round)
-	if err = errors.Join(err, roundErr); err != nil {
+	published, err := n.archive.GetRound(round)
+	if err != nil {
 		return err
 	}
-	return n.operator.rosters.Adopt(wire.Amendments{
-		Amendments: configuration.Amendments(round), Header: &published.SignedHeader, Rosters: network.ListRosterChanges(),
-	})
+	return n.operator.rosters.Adopt(wire.Amendments{Amendments: configuration.Amendments(round), Header: &published.SignedHeader})
 }
 
 // followRoster returns errRosterChanged once the next roster has started, and the operator's directory says so.
@@ -205,6 +194,7 @@ func (n *node) followRoster(ctx context.Context) error {
 			continue
 		}
 		if endTime.IsZero() {
+			n.adoptLastHeader()
 			if err := o.saveHistory(history); err != nil {
 				continue
 			}
@@ -220,11 +210,12 @@ func (n *node) followRoster(ctx context.Context) error {
 	}
 }
 
-// adoptLastHeader lets a retired operator publish its roster's last round. It may have signed
-// that header without receiving the certificate, and hold the only honest copy of the outputs.
+// adoptLastHeader gives the replica the last header of its ended roster. A replica that is behind could otherwise
+// decide and decrypt a round again, with the malicious operators that stay in that roster. A retired one may have
+// signed that header without receiving the certificate, and hold the only honest copy of the outputs.
 func (n *node) adoptLastHeader() {
 	network, history := n.operator.network, n.operator.rosters.GetHistory()
-	header := network.ListRosterChanges()[len(network.ListRosterChangesUpTo(network.GetFirstLabel()))].Header
+	header := history.ListFinalChanges()[len(network.ListRosterChangesUpTo(network.GetFirstLabel()))].Header
 	// After an error the node stops, and the next process repeats the call.
 	_ = n.loop.CallAndSync(func(r *replica.Replica) { r.AdoptLastHeader(header, history.Configuration.Amendments(header.Round)) })
 }

@@ -203,11 +203,22 @@ func (p *Publisher) sendHeaders(recipient int, headers []protocol.SignedHeader) 
 }
 
 func (p *Publisher) handleHeaders(sender int, message Headers) {
+	initialRound := p.GetCertifiedRound()
+	if p.adoptHeaders(message); p.GetCertifiedRound() == initialRound {
+		return
+	}
+	p.SendStatus(sender) // Ask for the headers that follow.
+	for _, endorsement := range p.endorsements {
+		p.countEndorsements(endorsement.Header)
+	}
+}
+
+// adoptHeaders keeps those of the untrusted headers in message that are the next or the highest, or that show a fork.
+func (p *Publisher) adoptHeaders(message Headers) {
 	newAmendmentCount := len(message.Amendments) - len(p.configuration.Amendments(protocol.MaxRound))
 	if len(message.Headers) > maxHeadersPerMessage || newAmendmentCount > maxNewAmendmentCount || p.isForked {
 		return
 	}
-	initialRound := p.GetCertifiedRound()
 	for _, header := range message.Headers {
 		own := p.findHeader(header.Round)
 		isConflicting := own != nil && own.HeaderHash != header.HeaderHash
@@ -229,11 +240,4 @@ func (p *Publisher) handleHeaders(sender int, message Headers) {
 		}
 	}
 	p.adoptHighestAmendments(message.Amendments)
-	if p.GetCertifiedRound() == initialRound {
-		return
-	}
-	p.SendStatus(sender) // Ask for the headers that follow.
-	for _, endorsement := range p.endorsements {
-		p.countEndorsements(endorsement.Header)
-	}
 }

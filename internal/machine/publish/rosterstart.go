@@ -24,9 +24,9 @@ func CreateRosterRecords(
 	return records, nil
 }
 
-// AdoptLastHeader appends the verified last header of this roster, if only that one is missing. amendments are those of header.
+// AdoptLastHeader takes the verified last header of this roster as if a peer had sent it, which none does after its
+// restart. amendments are those of header.
 func (p *Publisher) AdoptLastHeader(header protocol.SignedHeader, amendments []protocol.AdoptedAmendment) {
-	if header.Round == p.GetCertifiedRound()+1 && p.appendHeader(header, amendments) {
-		p.advance()
-	}
+	p.adoptHeaders(Headers{[]protocol.SignedHeader{header}, amendments})
+	p.advance()
 }

@@ -4,6 +4,7 @@
 package rosterchange
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -83,11 +84,34 @@ func (h History) Extend(document wire.Amendments) (History, error) {
 		} else if err := extended.Configuration.VerifyApprovals(network); err != nil { // Transcripts need them.
 			return h, err
 		}
+		// The sender's proof can be older than header, and no later document with this header would replace it.
+		if network, err = AddNextRoster(network, extended.Configuration.Amendments(header.Round), *header); err != nil {
+			return h, err
+		}
+		extended.Configuration = extended.Configuration.WithNetwork(network)
 	}
 	if changes := network.ListRosterChanges(); len(changes) > 0 && changes[len(changes)-1].Header.Round > extended.Header.Round {
 		return h, errors.New("the header precedes a roster change")
 	}
 	return extended, nil
+}
+
+// AddNextRoster returns network with header as the proof of the roster change that it names, if any. amendments are
+// those of header, and network must know its roster. After an error it returns network.
+func AddNextRoster(
+	network *protocol.Network, amendments []protocol.AdoptedAmendment, header protocol.SignedHeader,
+) (*protocol.Network, error) {
+	if header.NextRosterID.IsZero() {
+		return network, nil
+	}
+	for _, adopted := range amendments {
+		if amendment := adopted.Amendment; amendment.IsRosterKey() && amendment.Key.Roster == header.NextRosterID {
+			change := protocol.RosterChange{Roster: *amendment.Roster, Header: header}
+			extended, err := network.ExtendRosters(append(network.ListRosterChangesUpTo(header.Round), change))
+			return cmp.Or(extended, network), err
+		}
+	}
+	return network, fmt.Errorf("no amendment has the next roster %s of round %d", header.NextRosterID, header.Round)
 }
 
 // ListFinalChanges returns the roster changes for which, as for all earlier ones, h has the parent's last header.

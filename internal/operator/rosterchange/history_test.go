@@ -133,3 +133,19 @@ func TestDamagedHistoryFileNamesItsRemedy(t *testing.T) {
 		t.Errorf("without a file: %v", err)
 	}
 }
+
+// A malicious operator answers a poll with its roster's last header, before any honest one has read that from its
+// own archive. If the history kept an earlier proof of the change, no honest operator would ever serve the final one.
+func TestLastHeaderMakesItsChangeFinalWhateverProofComesWithIt(t *testing.T) {
+	c := newTwoChanges()
+	last := c.lastRounds[0]
+	early := protocol.RosterChange{Roster: c.second.ListRosterChanges()[0].Roster, Header: c.adoption}
+	for name, changes := range map[string][]protocol.RosterChange{"no proof": nil, "an earlier proof": {early}} {
+		history := cryptotest.Must(c.createGenesis().Extend(wire.Amendments{
+			Amendments: last.Configuration.Amendments(protocol.MaxRound), Header: &last.Header, Rosters: changes,
+		}))
+		if count := len(history.ListFinalChanges()); count != 1 {
+			t.Errorf("%s: %d changes are final, expected 1", name, count)
+		}
+	}
+}

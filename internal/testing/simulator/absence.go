@@ -8,6 +8,7 @@ import (
 	"petrel.example/petrel/internal/machine"
 	"petrel.example/petrel/internal/machine/agreement"
 	"petrel.example/petrel/internal/machine/intake"
+	"petrel.example/petrel/internal/machine/liveness"
 	"petrel.example/petrel/internal/machine/machinetest"
 	"petrel.example/petrel/internal/machine/publish"
 	"petrel.example/petrel/internal/roundrecord"
@@ -97,7 +98,10 @@ func (w *world) skipRounds(operators machine.OperatorSet, lastRound uint64) {
 
 // hideHistory returns message without any sign that rounds have been decided, or nil.
 func hideHistory(message machine.Message) machine.Message {
-	switch message.(type) {
+	switch message := message.(type) {
+	case liveness.Heartbeat:
+		message.HighestRound, message.Cause = 0, ""
+		return message
 	case publish.Status:
 		return publish.Status{}
 	case publish.Headers, agreement.Decided, agreement.Fork:

@@ -1,10 +1,12 @@
 package simulator
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"petrel.example/petrel/internal/machine"
+	"petrel.example/petrel/internal/machine/agreement"
 	"petrel.example/petrel/internal/machine/publish"
 	"petrel.example/petrel/internal/machine/rotation"
 	"petrel.example/petrel/protocol"
@@ -157,4 +159,37 @@ func TestMemberAnswersForItsPublishedRoundBeforeItHasTheLastHeaderOfItsRoster(t 
 	w.runFor(time.Second)
 	behind.catchUpDelay, w.filterMessage = 0, nil
 	next.waitForPublication(allOperators, w.getOpenRound())
+}
+
+// The member is paused while its roster ends. Its honest peers then run in the next roster and send it no header,
+// while four liars stay in the previous one and offer it other input sets.
+func TestPausedMemberReleasesNoSecondInputSetOfItsEndedRoster(t *testing.T) {
+	w, next, change := startRosterScenario(t)
+	w.coalition.members = firstLeaders
+	change.propose(allOperators)
+	lastRound, victim := change.waitForAdoption(2)-1, w.getNode(9)
+	round := lastRound
+	for !firstLeaders.Contains(agreement.GetLeader(round, 0, operatorCount)) {
+		round--
+	}
+	w.waitForPublication(allOperators, round-1)
+	w.submitFullLabel(newSet(1))
+	w.runFor(time.Second)
+	victim.pause()
+	for _, m := range change.members {
+		m.isDown = m.host.isMalicious()
+	}
+	w.waitUntil("the next roster at the honest members", publicationDeadline, func() bool {
+		return next.getNode(5).isResponsive() && next.getNode(6).isResponsive() && next.getNode(7).isResponsive()
+	})
+	w.getNode(1).crash() // A retired operator has no peers.
+	w.runFor(roundDuration)
+
+	w.checker.isForkAllowed = true
+	w.coalition.rewritesHistoryFor, w.coalition.assistsDecryption = newSet(victim.index), true
+	// Its connections have timed out.
+	victim.process.backlog = slices.DeleteFunc(victim.process.backlog, func(e event) bool { return e.sender != nil })
+	victim.resume()
+	w.waitUntil("the next roster at the paused member", 2*maxRosterEndDelay, next.getNode(8).isResponsive)
+	w.expect(!w.checker.getRound(round).releasers.Contains(victim.index), "the member has released round %d", round)
 }

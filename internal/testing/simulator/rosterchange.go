@@ -126,6 +126,9 @@ func (m *member) followRoster() {
 	header, isFound := m.findLastHeader(lastRound)
 	if m.endSeenAt == 0 && isFound {
 		m.endSeenAt = w.now
+		if p, amendments := m.host.process, w.checker.configuration.Amendments(lastRound); !m.isNewcomer() {
+			p.scheduleStep(0, func() { p.replica.AdoptLastHeader(header, amendments) })
+		}
 	}
 	isDone := m.isNewcomer() || m.host.getPublishedRound() == lastRound || !m.host.getStatus().HasQuorum
 	if !isFound || w.now-m.endSeenAt < roundDuration/8 || !isDone && w.now-m.endSeenAt < maxRosterEndDelay {
