@@ -24,6 +24,7 @@ import (
 	"petrel.example/petrel/internal/platform/parallel"
 	"petrel.example/petrel/internal/store"
 	"petrel.example/petrel/internal/testing/clustertest"
+	"petrel.example/petrel/internal/testing/sample"
 	"petrel.example/petrel/internal/testing/testnet"
 	"petrel.example/petrel/protocol"
 )
@@ -81,7 +82,7 @@ func startClusterIn(
 	t *testing.T, newNetwork func(int, ...func(*protocol.NetworkProposal)) *testnet.Network, malicious []int,
 	pooled ...int,
 ) *cluster {
-	clustertest.SkipUnlessSampled(t)
+	sample.SkipUnlessSelected(t)
 	if len(pooled) == 0 { // A round with several ranges needs all cores.
 		t.Parallel()
 	}

@@ -18,6 +18,7 @@ import (
 
 	"petrel.example/petrel/client"
 	"petrel.example/petrel/internal/operator/operatordir"
+	"petrel.example/petrel/internal/testing/sample"
 	"petrel.example/petrel/internal/tool/localcluster"
 	"petrel.example/petrel/protocol"
 )
@@ -42,11 +43,11 @@ func NewParameters() protocol.Parameters {
 }
 
 // NewCluster runs key generation and starts no operator. It calls
-// SkipUnlessSampled. A panic or a race report in an operator's log fails the test, and
+// sample.SkipUnlessSelected. A panic or a race report in an operator's log fails the test, and
 // "go test -artifacts" keeps the logs. workerCounts is as in localcluster.Options.
 func NewCluster(t *testing.T, operatorCount int, parameters protocol.Parameters, workerCounts ...int) *Cluster {
 	t.Helper()
-	SkipUnlessSampled(t)
+	sample.SkipUnlessSelected(t)
 	return OpenCluster(t, localcluster.Options{
 		Directory: t.TempDir(), Executable: GetExecutable(t), OperatorCount: operatorCount, Parameters: parameters,
 		WorkerCounts: workerCounts,

@@ -7,6 +7,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"petrel.example/petrel/internal/testing/clustertest"
+	"petrel.example/petrel/internal/testing/sample"
 	"petrel.example/petrel/protocol"
 )
 
@@ -26,7 +27,7 @@ var (
 // acquireSlots waits for operatorCount slots, and holds them until t ends. Under -short,
 // it skips the tests outside the sample.
 func acquireSlots(t *testing.T, operatorCount int) {
-	clustertest.SkipUnlessSampled(t)
+	sample.SkipUnlessSelected(t)
 	operatorCount = min(operatorCount, slotCount) // A larger cluster runs alone.
 	if err := operatorSlots.Acquire(t.Context(), int64(operatorCount)); err != nil {
 		t.Fatal(err)

@@ -12,6 +12,7 @@ import (
 	"petrel.example/petrel/client/wire"
 	"petrel.example/petrel/internal/service/archive"
 	"petrel.example/petrel/internal/testing/clustertest"
+	"petrel.example/petrel/internal/testing/sample"
 	"petrel.example/petrel/internal/tool/localcluster"
 )
 
@@ -47,7 +48,7 @@ func waitForTranscripts(c *clustertest.Cluster, operator int) {
 }
 
 func TestOldNetworkRestartsAndReplacesADiskWithoutReadingItsHistory(t *testing.T) {
-	clustertest.SkipUnlessSampled(t)
+	sample.SkipUnlessSelected(t)
 	c := newOldCluster(t)
 	if *outputPath != "" {
 		return

@@ -13,6 +13,7 @@ import (
 	"petrel.example/petrel/client/wire"
 	"petrel.example/petrel/internal/operator"
 	"petrel.example/petrel/internal/testing/clustertest"
+	"petrel.example/petrel/internal/testing/sample"
 	"petrel.example/petrel/internal/testing/testnet"
 	"petrel.example/petrel/internal/tool/loadgen"
 	"petrel.example/petrel/internal/tool/localcluster"
@@ -40,7 +41,7 @@ const (
 )
 
 func newNetwork(t *testing.T) *network {
-	clustertest.SkipUnlessSampled(t)
+	sample.SkipUnlessSelected(t)
 	n := &network{shell: newShell(t)}
 	n.basePort, n.issuer = clustertest.ReservePorts(t), n.runCommand("petrel issuer keygen --out issuer.key")
 	return n

@@ -12,6 +12,7 @@ import (
 	"petrel.example/petrel/client"
 	"petrel.example/petrel/internal/crypto/partition"
 	"petrel.example/petrel/internal/testing/clustertest"
+	"petrel.example/petrel/internal/testing/sample"
 	"petrel.example/petrel/internal/tool/demo"
 	"petrel.example/petrel/protocol"
 )
@@ -27,7 +28,7 @@ func startRound(t *testing.T, payloads []protocol.Payload, workerCounts ...int) 
 func startCustomRound(
 	t *testing.T, labels [][]protocol.Payload, start func(*clustertest.Cluster), workerCounts ...int,
 ) *clustertest.Cluster {
-	clustertest.SkipUnlessSampled(t)
+	sample.SkipUnlessSelected(t)
 	clustertest.GetExecutable(t)
 	parameters, round := protocol.NewDefaultParameters(), uint64(len(labels))
 	duration, err := demo.ChooseRoundDuration(len(slices.Concat(labels...)), len(workerCounts))
