@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"errors"
 	"testing"
 
 	"petrel.example/petrel/client"
@@ -83,5 +84,30 @@ func TestHeaderOfALaterRosterWithTheFirstLabelOfTheFirstKeyCausesNoPanic(t *test
 		Header: new(forged.SignHeader(header)), Rosters: forged.ListRosterChanges()})
 	if len(c.Configuration().Keys()) == 0 {
 		t.Error("the key schedule is empty")
+	}
+}
+
+// A thief of the first roster's keys has one of its addresses, and answers a new client before the honest operators do.
+func TestClientThatSeesBothHistoriesOfARosterEncryptsNothing(t *testing.T) {
+	t.Parallel()
+	cluster := startRosterCluster(t)
+	_, firstLabel := cluster.ChangeRoster(t, []int{joiner, 2, 3}, 2)
+	cluster.PublishThrough(firstLabel + 1)
+	thief, label := cluster.Network, firstLabel+2
+	stolen, _ := thief.RotateKey(1)
+	forgedHeader := thief.NewTranscript(testnet.RoundPlan{}).Header.Header
+	forgedHeader.Round, forgedHeader.HeaderKeys = label+5, protocol.HeaderKeys{KeyID: stolen.KeyID, KeyFirstLabel: 17}
+	c := newClient(t, cluster, client.Options{})
+	requireValue(0, c.AdoptAmendments(&wire.Amendments{Header: new(thief.SignHeader(forgedHeader)), Keys: []protocol.JointKey{stolen.JointKey}}))
+	expectKey(t, c, label, stolen.KeyID)
+
+	c.RefreshConfiguration(t.Context())
+	for name, err := range map[string]error{
+		"Encrypt":         getError(c.Encrypt(label, testnet.GeneratePayloads(1), nil)),
+		"FindOpenNetwork": getError(c.FindOpenNetwork(t.Context())), // The thief could have named a successor.
+	} {
+		if !errors.As(err, new(*client.ForkError)) {
+			t.Errorf("%s: error %v, expected a fork", name, err)
+		}
 	}
 }

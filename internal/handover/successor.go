@@ -1,6 +1,7 @@
 package handover
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -41,7 +42,8 @@ func (t *Tracker) FindOpenNetwork(ctx context.Context) (*Tracker, error) {
 		return err
 	})
 	openRound, clockErr := t.Clock.fetchAgreedRound(clockContext)
-	if err := refresh.Wait(); err != nil {
+	refreshErr := refresh.Wait()
+	if err := cmp.Or(t.View.Headers.GetRosterFork(), refreshErr); err != nil {
 		return nil, err
 	} else if clockErr != nil && !slices.Equal(urls, t.View.ListBaseURLs()) {
 		openRound, clockErr = t.Clock.fetchAgreedRound(clockContext)

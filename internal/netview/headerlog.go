@@ -87,6 +87,7 @@ type HeaderLog struct {
 	rosterTerms map[protocol.Hash]rosterTerm
 	latest      protocol.Header
 	fork        error // The first *ForkError. It is never cleared.
+	rosterFork  error // The first one whose headers disagree on the replacement of their roster.
 }
 
 // AddHeader records a verified header, and any conflict with a known one.
@@ -102,7 +103,11 @@ func (l *HeaderLog) AddHeader(header protocol.SignedHeader) {
 		l.latest = header.Header
 	}
 	term := l.rosterTerms[header.RosterID]
-	l.fork = cmp.Or(l.fork, CheckHeaderPair(term.announcement, header), CheckHeaderPair(term.latest, header))
+	for _, known := range []protocol.SignedHeader{term.announcement, term.latest} {
+		if fork := CheckHeaderPair(known, header); fork != nil {
+			l.addFork(fork.(*ForkError))
+		}
+	}
 	if header.Round > term.latest.Round {
 		term.latest = header
 	}
@@ -112,10 +117,27 @@ func (l *HeaderLog) AddHeader(header protocol.SignedHeader) {
 	l.rosterTerms[header.RosterID] = term
 }
 
-func (l *HeaderLog) recordFork(fork error) {
+func (l *HeaderLog) recordFork(fork *ForkError) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	l.fork = cmp.Or(l.fork, fork)
+	l.addFork(fork)
+}
+
+// addFork requires l.mutex.
+func (l *HeaderLog) addFork(fork *ForkError) {
+	l.fork = cmp.Or(l.fork, error(fork))
+	if first, second := fork.First.Header, fork.Second.Header; contradictsRosterChange(first, second) ||
+		contradictsRosterChange(second, first) {
+		l.rosterFork = cmp.Or(l.rosterFork, error(fork))
+	}
+}
+
+// GetRosterFork returns a *ForkError if a roster has signed two histories of its replacement, and otherwise nil.
+// The known keys and successor can then be those of a thief of its identity keys, so nothing may be encrypted.
+func (l *HeaderLog) GetRosterFork() error {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.rosterFork
 }
 
 // ExplainFailure returns the logged fork if err is an invalid response, which the other branch can cause, or else err.

@@ -45,6 +45,9 @@ func (v *View) IsKeyDetermined(label uint64) bool {
 
 // GetEncryptor returns the encryptor of the key of label, or of the latest key if label is not determined.
 func (v *View) GetEncryptor(label uint64) (_ *protocol.Encryptor, err error) {
+	if err := v.Headers.GetRosterFork(); err != nil {
+		return nil, err
+	}
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
 	keyID := v.Configuration().Keys().Find(label).ID

@@ -128,6 +128,9 @@ test("a retired roster cannot rewind a client", async (t) => {
   deceived.adoptAmendments(continued);
   deceived.adoptAmendments(genuine);
   await assert.rejects(deceived.waitForRound(firstLabel), ForkError);
+  // Its keys and its successor can be the thief's.
+  assert.throws(() => deceived.encrypt(encodePayload("secret"), firstLabel), ForkError);
+  await assert.rejects(deceived.findOpenNetwork(), ForkError);
 });
 
 test("a client that knows only the chain encrypts under no key of the retired roster", async (t) => {

@@ -149,7 +149,9 @@ export class Client {
    * refreshConfiguration first: it uses the keys known so far, and a submission under a stale key is refused.
    */
   encrypt(payload: Uint8Array, label = this.getOpenRound()): Uint8Array<ArrayBuffer> {
-    return encryptPayload(this.#endpoints.keyRing.getKeyedNetwork(int.parse(label, "label")), label, payload);
+    const network = this.#endpoints.keyRing.getKeyedNetwork(int.parse(label, "label"));
+    this.#endpoints.headers.throwIfRosterForked();
+    return encryptPayload(network, label, payload);
   }
 
   /** Returns the network ID, and the key ID of `label` by the headers known so far. Offline. */
@@ -585,7 +587,8 @@ export class Client {
 
   /** The caller has refreshed this network's amendments. */
   async #findOpenNetwork(time: number, options: RequestOptions): Promise<Client> {
-    const { finalRound, hasEnded } = this.#endpoints;
+    const { finalRound, hasEnded, headers } = this.#endpoints;
+    headers.throwIfRosterForked();
     if (finalRound === 0 || (!hasEnded && this.getOpenRound(time) <= finalRound)) return this;
     const successor = await this.#openSuccessor(options);
     if (!successor.#successor) await successor.refreshConfiguration(options).catch(ignoreRequestError);

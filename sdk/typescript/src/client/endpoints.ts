@@ -138,7 +138,7 @@ export class Endpoints {
       this.onRosterChange?.();
     } catch (error) {
       if (!(error instanceof RosterForkError)) throw error;
-      this.headers.recordFork(error.first, error.second);
+      this.headers.recordRosterFork(error.first, error.second);
       this.headers.throwIfForked();
     }
   }

@@ -8,6 +8,8 @@ export class HeaderLog {
   readonly #headers = new Map<number, Header>();
   /** Kept, so that a retry does not succeed merely because the holder of the other header is then down. */
   #fork: ForkError | undefined;
+  /** The first fork whose headers disagree on the replacement of their roster. */
+  #rosterFork: ForkError | undefined;
 
   /** By `roster_id`: the earliest header that names the next roster, and the highest header. */
   readonly #announcements = new Map<Hex | undefined, Header>();
@@ -27,7 +29,7 @@ export class HeaderLog {
     if (isEarliest) this.#announcements.set(roster_id, header);
     const announcement = this.#announcements.get(roster_id);
     for (const other of [header, previous, this.#latestHeaders.get(roster_id)]) {
-      if (announcement && other && other.round >= announcement.round && !isSameRosterChange(announcement, other)) this.recordFork(announcement, other);
+      if (announcement && other && other.round >= announcement.round && !isSameRosterChange(announcement, other)) this.recordRosterFork(announcement, other);
     }
   }
 
@@ -43,6 +45,16 @@ export class HeaderLog {
 
   recordFork(first: Header, second: Header): void {
     this.#fork ??= new ForkError(first, second);
+  }
+
+  recordRosterFork(first: Header, second: Header): void {
+    this.#rosterFork ??= new ForkError(first, second);
+    this.#fork ??= this.#rosterFork;
+  }
+
+  /** After such a fork, the known keys and successor can be those of a thief of the roster's identity keys. */
+  throwIfRosterForked(): void {
+    if (this.#rosterFork) throw this.#rosterFork;
   }
 
   throwIfForked(): void {
