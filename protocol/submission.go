@@ -148,7 +148,7 @@ func (c *Configuration) verifyProofs(submissions []*Submission, verdicts []error
 			case keyID.IsZero():
 				verdicts[i] = fmt.Errorf("%w: label %d: %w", ErrInvalidSubmission, selected[j].Label(), ErrUnknownKey)
 			case keyID != c.network.ID && errors.Is(results[j], elgamal.ErrInvalidProof):
-				verdicts[i] = fmt.Errorf("%w, or it is not for key %s of label %d: refresh the configuration",
+				verdicts[i] = fmt.Errorf("%w, or it is not for key %s of label %d: refresh the configuration, or upgrade a wallet of 0.4.0 or earlier",
 					results[j], keyID, selected[j].Label())
 			}
 		}

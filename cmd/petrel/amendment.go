@@ -47,7 +47,7 @@ func describeChanges(amendment protocol.Amendment, rosters ...protocol.RosterTer
 func describeAdoptedRound(network *protocol.Network, adopted protocol.AdoptedAmendment) string {
 	round, firstLabel := adopted.Round, adopted.Round+protocol.AmendmentDelay
 	if adopted.Amendment.IsRosterAmendment() {
-		return fmt.Sprintf("adopted in round %d, and applies if the new roster's key is adopted by round %d",
+		return fmt.Sprintf("adopted in round %d as a proposal, which takes a handover to the new roster's key by round %d",
 			round, adopted.Amendment.ExpiryRound)
 	} else if adopted.Amendment.IsRosterKey() {
 		firstLabel = adopted.Amendment.ExpiryRound + protocol.KeyDelay

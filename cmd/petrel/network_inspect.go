@@ -125,6 +125,11 @@ func printProposal(output io.Writer, proposal *protocol.NetworkProposal, network
 	printRow("Round size", fmt.Sprintf("%d to %d", proposal.MinRoundSize, proposal.MaxRoundSize))
 	printRow("Max message delay", proposal.MaxMessageDelay)
 	printRow("Release delay", proposal.ReleaseDelay)
+	if proposal.KeyEpochDuration == 0 {
+		printRow("Key epoch", "none, until an amendment turns rotation on")
+	} else {
+		printRow("Key epoch", proposal.KeyEpochDuration)
+	}
 	printRow("Open admission", proposal.OpenAdmission)
 	for _, issuer := range proposal.Issuers {
 		printRow("Issuer", issuer)

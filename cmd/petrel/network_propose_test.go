@@ -52,6 +52,17 @@ func TestNewNetworkMustMeetTheDeadline(t *testing.T) {
 	expectProcessFailure(t, exitUsage, tooSlow, "operator", "dkg", "--dir", c.getPath(1, ""), "--expect", edited.Fingerprint().String(), saveProposalInput(t, edited.Encode()))
 }
 
+func TestInspectShowsTheKeyEpoch(t *testing.T) {
+	t.Parallel()
+	for duration, expected := range map[string]string{"48h": "48h0m0s", "0": "none"} {
+		c := prepareCeremony(t, nil, "--key-epoch-duration", duration)
+		output, _ := runProcess(t, 0, "network", "inspect", c.getProposalPath())
+		if !strings.Contains(strings.Join(strings.Fields(output), " "), "Key epoch: "+expected) {
+			t.Errorf("expected the key epoch %q in:\n%s", expected, output)
+		}
+	}
+}
+
 func TestKeyGenerationRefusesAnOldGenesisTime(t *testing.T) {
 	t.Parallel()
 	c := prepareCeremony(t, nil)
