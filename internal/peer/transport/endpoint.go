@@ -88,7 +88,13 @@ func (t *Transport) newEndpoint(p *peer, address string) *endpoint {
 				return nil, err
 			}
 			defer p.endpointDials.Release(1)
-			return t.dialProcess(dialContext, dialer, p, bulkProtocol, address, true)
+			dialed, err := t.dialProcess(dialContext, dialer, p, bulkProtocol, address, true)
+			if err != nil && dialContext.Err() == nil {
+				p.endpointWarnings.Do(func() {
+					t.config.Logger.Warn("a peer's worker is unreachable", "peer", p.index, "address", address, "error", err)
+				})
+			}
+			return dialed, err
 		})
 	}
 	return e

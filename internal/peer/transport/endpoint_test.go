@@ -1,9 +1,12 @@
 package transport
 
 import (
+	"bytes"
 	"context"
 	"crypto/tls"
+	"errors"
 	"fmt"
+	"log/slog"
 	"net"
 	"strings"
 	"sync/atomic"
@@ -47,6 +50,23 @@ func TestLiarsEndpointsHoldFewUnfinishedDials(t *testing.T) {
 	honest := startWorker(t, newWorkerConfig(configs[2]), nil)
 	if requester, err := victim.fetchRequester(t.Context(), 3, honest.GetListenAddress()); requester != "1" {
 		t.Errorf("requester %q with error %v, expected an answer from another operator's worker", requester, err)
+	}
+}
+
+func TestUnreachableEndpointsOfOnePeerAreLoggedOnce(t *testing.T) {
+	var log bytes.Buffer
+	config := newConfigs(2)[0]
+	config.Logger = slog.New(slog.NewTextHandler(&log, nil))
+	n := listenNode(t, config)
+	n.dialer.lookupHost = func(context.Context, string) ([]string, error) { return nil, errors.New("no such host") }
+	for _, address := range []string{"first.test:1", "second.test:1"} {
+		if _, err := n.fetchRequester(t.Context(), 2, address); err == nil {
+			t.Fatalf("%s has answered", address)
+		}
+	}
+	const expected = `msg="a peer's worker is unreachable" peer=2 address=first.test:1 error="dial tcp: no such host"` + "\n"
+	if text := log.String(); strings.Count(text, "\n") != 1 || !strings.HasSuffix(text, expected) {
+		t.Errorf("log %q, expected one line that ends with %q", text, expected)
 	}
 }
 

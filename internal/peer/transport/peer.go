@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/semaphore"
+	"golang.org/x/time/rate"
 
 	"petrel.example/petrel/internal/peer/congestion"
 	"petrel.example/petrel/internal/peer/link"
@@ -88,12 +89,15 @@ type peer struct {
 	endpoints     map[string]*endpoint // By address.
 
 	endpointDials *semaphore.Weighted
+	// endpointWarnings limits the log, because a peer chooses the addresses that fail.
+	endpointWarnings rate.Sometimes
 }
 
 func newPeer(index int, publicKey ed25519.PublicKey) *peer {
 	p := &peer{index: index, publicKey: publicKey, status: PeerStatus{Index: index}, sockets: map[*socket]struct{}{}}
 	p.workerSockets, p.endpoints = map[*socket]struct{}{}, map[string]*endpoint{}
 	p.endpointDials = semaphore.NewWeighted(maxEndpointDials)
+	p.endpointWarnings.Interval = time.Minute
 	p.replies.frames = newFrameQueue(queueLimits[Data])
 	for stream := range streamCount {
 		p.queues[stream] = newFrameQueue(queueLimits[stream])
