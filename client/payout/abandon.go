@@ -100,7 +100,8 @@ func (s *Settlement) excludeUnrecordedInputs(stored Checkpoint, networkID protoc
 	return nil
 }
 
-// checkStopped returns ErrStillPublishing only if an operator reports its latest round. After that answer, a failed request allows no abandonment.
+// checkStopped returns ErrStillPublishing only if an operator reports its latest round, or serves the next one for the store.
+// After such an answer, a failed request allows no abandonment.
 func checkStopped(ctx context.Context, source *client.Client, checkpoint Checkpoint) error {
 	runStep := func(request func(context.Context) error) error {
 		ctx, cancel := context.WithTimeout(ctx, livenessTimeout)
@@ -112,9 +113,18 @@ func checkStopped(ctx context.Context, source *client.Client, checkpoint Checkpo
 		return isFork
 	}
 	var latest client.LatestRound
+	consumedRound := checkpoint.getLastRound(source.Network().ID)
 	fetchLatest := func(ctx context.Context) (err error) {
 		latest, err = source.FetchLatestRound(ctx)
-		return err
+		if _, isFork := errors.AsType[*client.ForkError](err); err == nil || isFork {
+			return err
+		}
+		// The latest header can have the format of a later release. The round at which the worker has stopped does not.
+		if _, nextErr := source.GetRound(ctx, consumedRound+1); nextErr != nil {
+			return err
+		}
+		latest.Number = consumedRound + 1
+		return nil
 	}
 	compareConsumed := func(ctx context.Context) error { return compareHeader(ctx, source, *checkpoint.Header) }
 	compareLatest := func(ctx context.Context) error {
@@ -126,7 +136,6 @@ func checkStopped(ctx context.Context, source *client.Client, checkpoint Checkpo
 	} else if err != nil {
 		return ctx.Err()
 	}
-	consumedRound := checkpoint.getLastRound(source.Network().ID)
 	deadline := source.Network().Cutoff(latest.Number + 1).Add(publicationDeadline)
 	var refusal error
 	if latest.Number > consumedRound {

@@ -31,6 +31,7 @@ func TestAbandonNetwork(t *testing.T) {
 		"EarlierOutcomes":  testEarlierNetworkReportsNoUnchargedExpiry,
 		"LaterNetwork":     testLaterNetworkNeedsNoConfirmation,
 		"FailedComparison": testFailedComparisonAllowsNoAbandonment,
+		"LaterFormat":      testUnreadableLatestHeaderAllowsNoAbandonment,
 		"LocalFailure":     testLocalFailureAllowsNoAbandonment,
 		"UnusedSuccessor":  testUnusedSuccessorIsAbandoned,
 	})
@@ -245,6 +246,16 @@ func testFailedComparisonAllowsNoAbandonment(t *testing.T, l *testLedger) {
 	l.cluster.SetFaults(apitest.Faults{Intercept: apitest.RewriteBody("/v1/rounds/[12]", func([]byte) []byte { panic(http.ErrAbortHandler) })})
 	expectError(t, l.abandonNetwork(l.cluster, false), payout.ErrStillPublishing)
 	l.cluster.PublishRound()
+	expectError(t, l.abandonNetwork(l.cluster, false), payout.ErrStillPublishing)
+	l.expectEntries(1, 0, 0)
+}
+
+// The network has adopted the header format of a later release in round 1.
+func testUnreadableLatestHeaderAllowsNoAbandonment(t *testing.T, l *testLedger) {
+	l.cluster.AddSubmissions(l.chargeSubmissions(l.cluster, 1, 1))
+	l.cluster.PublishRound()
+	l.cluster.PublishRound()
+	l.cluster.SetFaults(apitest.Faults{Intercept: apitest.RewriteBody("/v1/rounds/latest", func([]byte) []byte { return []byte("{}") })})
 	expectError(t, l.abandonNetwork(l.cluster, false), payout.ErrStillPublishing)
 	l.expectEntries(1, 0, 0)
 }

@@ -163,6 +163,15 @@ const ledgerTests = {
     await ledger.expectEntries([], [], ["a"]);
   },
 
+  async "an unreadable latest header allows no abandonment"({ net, store, ...ledger }) {
+    await ledger.sendWithdrawal("a", 1);
+    await net.publishRound();
+    await net.publishRound();
+    net.setFault(limitToPaths(/rounds\/latest/, dropConnection));
+    await assert.rejects(abandonNetwork(store, net.createClient()), /still_publishing.*serves round 1/);
+    await ledger.expectEntries([], [], ["a"]);
+  },
+
   async "an unusable proxy allows no abandonment"({ t, net, store, ...ledger }) {
     await ledger.chargeWithdrawal("a", 1);
     const operators = net.network.operators.map((operator) => ({ ...operator, api_url: `http://operator-${operator.index}.test` }));

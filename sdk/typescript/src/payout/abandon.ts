@@ -103,9 +103,12 @@ function throwLocalError(error: unknown): undefined {
 /** Returns a text if the operators show that the network works. It throws if none reports its latest round. */
 async function describeLiveness(client: Client, checkpoint: Checkpoint): Promise<string | undefined> {
   const consumedRound = getLastRound(checkpoint, client.network.network_id);
-  const latestRound = await client.fetchLatestRound({ signal: AbortSignal.timeout(LIVENESS_TIMEOUT_MS) }).then(({ header }) => header.round, (error: unknown) => {
-    if (error instanceof RequestError && error.code === "not_found") return 0;
-    throw error;
+  const options = { signal: AbortSignal.timeout(LIVENESS_TIMEOUT_MS) };
+  const latestRound = await client.fetchLatestRound(options).then(({ header }) => header.round, (error: unknown) => {
+    if (!(error instanceof RequestError)) throw error;
+    if (error.code === "not_found") return 0;
+    // The latest header can have the format of a later release. The round at which the worker has stopped does not.
+    return client.getRound(consumedRound + 1, options).then(({ round }) => round, () => Promise.reject(error));
   });
   const deadline = getCutoffTime(client.network, latestRound + 1) + PUBLICATION_DEADLINE_MS;
   if (latestRound <= consumedRound && Date.now() >= deadline) return undefined;
