@@ -1,7 +1,7 @@
 import assert from "node:assert/strict";
 import { spawn } from "node:child_process";
 import { once } from "node:events";
-import { readdir, stat, truncate } from "node:fs/promises";
+import { cp, readdir, stat, truncate } from "node:fs/promises";
 import { join } from "node:path";
 import { test } from "node:test";
 import { FileStore } from "../dist/node/index.js";
@@ -25,6 +25,15 @@ test("a device that loses the reply, is killed and runs again causes one output"
   net.setFault(undefined);
   assert.deepEqual(await once(startDevice(), "exit"), [0, null]);
   assert.equal((await net.publishRound()).input_count, 1);
+});
+
+// Releases 0.1.0 to 0.4.0 all write this file name and record.
+test("a record of release 0.4.0 keeps its submission", async (t) => {
+  const [net, directory] = await Promise.all([startNetwork(t, 3), createTemporaryDirectory(t)]);
+  await cp(new URL("support/device-0.4.0", import.meta.url), directory, { recursive: true });
+  const payload = new Uint8Array(256).fill(2, 19, 20);
+  const saved = await net.createClient().encryptOnce(new FileStore(directory), "2", payload);
+  assert.equal(saved.id, "2-dde4ee5c6d94ac967bb12f92a74acaaaba5d92798560a9939e15d8da3bd558ca");
 });
 
 test("encryptOnce makes one submission for each key", async (t) => {
