@@ -16,7 +16,7 @@ import (
 // preparedRound is the result of a round's verification.
 type preparedRound struct {
 	outputs      []client.Output         // Of a round that is not staged.
-	unchargedIDs []protocol.SubmissionID // Of a staged round: the inputs that had no pending charge.
+	unchargedIDs []protocol.SubmissionID // Of a staged round: the inputs that had no pending charge, if they are needed.
 	stagingID    string                  // Of the ranges in which unchargedIDs were found.
 }
 

@@ -108,6 +108,8 @@ func (w *worker) stageLists(
 	lists transcript.Lists,
 ) ([]protocol.SubmissionID, error) {
 	unchargedIDs := make([][]protocol.SubmissionID, (header.InputCount+RangeSize-1)/RangeSize)
+	// With tokens no input has a charge, and only a skipped round needs them all.
+	needsIDs := !w.options.UsesTokens || w.isListed(w.options.SkipRounds, protocol.SignedHeader{Header: header})
 	group, groupContext := errgroup.WithContext(ctx)
 	group.SetLimit(maxConcurrentRanges)
 	for index := range unchargedIDs {
@@ -123,8 +125,11 @@ func (w *worker) stageLists(
 			if err != nil {
 				return err
 			}
-			return w.retryWhileBusy(func() (err error) {
-				unchargedIDs[index], err = w.stagingStore.StageRange(groupContext, staged)
+			return w.retryWhileBusy(func() error {
+				ids, err := w.stagingStore.StageRange(groupContext, staged)
+				if needsIDs {
+					unchargedIDs[index] = ids
+				}
 				return err
 			})
 		})

@@ -32,7 +32,9 @@ export async function fetchRound(
   try {
     const streamRanges: RangeSource = (signal) => streamVerifiedRanges(source, header, verifyRound, signal);
     if (!staging) return await retryRequest(() => collectRanges(header, streamRanges(signal)));
-    const staged = await retryRequest(() => stageRanges(source, staging, header, streamRanges, signal));
+    // With tokens no input has a charge, and only a skipped round needs them all.
+    const needsIds = !options.usesTokens || skipRounds?.includes(header.round) === true;
+    const staged = await retryRequest(() => stageRanges(source, staging, header, streamRanges, signal, needsIds));
     return { header, isStaged: true, stagingId: staged.stagingId, inputIds: staged.unchargedIds, outputs: [] };
   } catch (error) {
     if (!(error instanceof AuditError && error.failureClass === "pruned")) throw error;

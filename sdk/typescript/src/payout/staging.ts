@@ -30,9 +30,13 @@ export function canStageNextRound(store: PayoutStore, checkpoint: Checkpoint): b
   return store.staging !== undefined && !hasUnknownInputs;
 }
 
-/** Resolves once the round is both valid and staged. `unchargedIds` are the inputs that have no pending charge. */
+/**
+ * Resolves once the round is both valid and staged. With `needsIds`,
+ * `unchargedIds` are the inputs that have no pending charge. Otherwise it is empty.
+ */
 export async function stageRanges(
   client: Client, staging: Staging, header: Header, streamRanges: RangeSource, signal: AbortSignal | undefined,
+  needsIds: boolean,
 ): Promise<{ stagingId: string; unchargedIds: SubmissionId[] }> {
   const stagingId = crypto.randomUUID();
   const unchargedIds: SubmissionId[] = [];
@@ -43,7 +47,8 @@ export async function stageRanges(
     // Unlike `for await`, this reports a failure without waiting for the verdict that another task is reading.
     for (let next = await ranges.next(); !next.done; next = await ranges.next()) {
       const range = { ...next.value, stagingId };
-      unchargedIds.push(...(await retryWhileBusy(client, taskSignal, () => staging.stageRange(header, range))));
+      const ids = await retryWhileBusy(client, taskSignal, () => staging.stageRange(header, range));
+      if (needsIds) unchargedIds.push(...ids);
     }
   }).finally(() => ranges?.return());
   return { stagingId, unchargedIds };
