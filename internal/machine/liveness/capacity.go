@@ -9,11 +9,15 @@ import (
 	"petrel.example/petrel/protocol"
 )
 
+// maxRowTime limits a reported time, so that its product with a round's size cannot overflow.
+const maxRowTime = time.Second
+
 // SetMaxRowCount sets the size of the largest round that fits this operator's memory. 0 means unlimited.
 func (d *Detector) SetMaxRowCount(rowCount int) { d.peers[d.env.Self].maxRowCount = rowCount }
 
 // GetMaxRowCount returns the size of the largest round that fits the memory of this operator, and of a quorum of
-// shufflers. A peer that has reported no size counts as unlimited. No minority can lower the result.
+// shufflers. A peer that has reported no size counts as unlimited. No minority can lower the result
+// while an honest quorum is up.
 func (d *Detector) GetMaxRowCount() int {
 	getRowCount := func(state *peer) int { return cmp.Or(max(state.maxRowCount, 0), math.MaxInt) }
 	rowCounts := listShufflerValues(d, getRowCount)
@@ -37,10 +41,10 @@ func listShufflerValues[Value cmp.Ordered](d *Detector, getValue func(*peer) Val
 func (d *Detector) SetRowTime(rowTime time.Duration) { d.peers[d.env.Self].rowTime = rowTime }
 
 // GetRowTime returns the time for each row that a quorum of shufflers achieves. An operator that has reported none
-// counts with this operator's. Whatever a minority reports, the result lies between those of two honest operators.
+// counts with this operator's. While an honest quorum is up, the result lies between those of two honest operators.
 func (d *Detector) GetRowTime() time.Duration {
 	rowTimes := listShufflerValues(d, func(state *peer) time.Duration {
-		return cmp.Or(max(state.rowTime, 0), d.peers[d.env.Self].rowTime)
+		return cmp.Or(min(max(state.rowTime, 0), maxRowTime), d.peers[d.env.Self].rowTime)
 	})
 	return rowTimes[min(d.env.Quorum(), len(rowTimes))-1]
 }

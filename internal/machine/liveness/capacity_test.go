@@ -49,6 +49,7 @@ func TestRowTimeLiesBetweenThoseOfHonestOperators(t *testing.T) {
 		{nil, 30},
 		{[]time.Duration{10, 20, 40, 50, 1 << 62, 1 << 62, 1 << 62, 1 << 62}, 50},
 		{[]time.Duration{10, 20, 40, 50, 1, 1, 1, 1}, 10},
+		{[]time.Duration{10, 20, 40, 1 << 62, 1 << 62, 1 << 62, 1 << 62, 1 << 62}, maxRowTime},
 		{[]time.Duration{10, 20, 40, 50, -1, -1, 0, 0}, 30},
 	} {
 		d := newReportedDetector((*Detector).SetRowTime, 30, test.peerTimes)
