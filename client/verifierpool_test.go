@@ -162,3 +162,35 @@ func TestPoolVerifiesARoundAfterARosterChange(t *testing.T) {
 		}
 	})
 }
+
+func TestWorkerUsesTheCredentialsOfAMirrorAndLogsNone(t *testing.T) {
+	const password, accessToken = "mirror-password", "mirror-token"
+	cluster, secretPath := apitest.Start(t, 3), writeWorkerSecret(t, "e")
+	files := http.FileServerFS(publishSubmissions(cluster, 1, 4).Publish())
+	var dropsList atomic.Bool
+	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if _, sent, _ := request.BasicAuth(); sent != password || request.FormValue("token") != accessToken {
+			writer.WriteHeader(http.StatusUnauthorized)
+		} else if dropsList.Load() && strings.HasSuffix(request.URL.Path, roundrecord.ListFile) {
+			panic(http.ErrAbortHandler)
+		} else {
+			files.ServeHTTP(writer, request)
+		}
+	}))
+	defer server.Close()
+	var log lineLog
+	address, _ := startVerifyWorker(t, secretPath, &log)
+	options := client.ExportOptions{Pool: requireValue(transcript.NewPool(secretPath, address))}
+	fetcher := newClient(t, cluster, client.Options{OnRetry: log.addError}).Transcripts()
+	location := "http://user:" + password + "@" + server.Listener.Addr().String() + "?token=" + accessToken
+	for _, expected := range []string{"checked a range", "the check of a range failed"} {
+		if verified, err := fetcher.VerifyLocation(t.Context(), location, options); err == nil {
+			verified.Close()
+		}
+		text := log.takeText()
+		if !strings.Contains(text, expected) || strings.Contains(text, password) || strings.Contains(text, accessToken) {
+			t.Errorf("the log is %q, expected %q and no credential", text, expected)
+		}
+		dropsList.Store(true)
+	}
+}
