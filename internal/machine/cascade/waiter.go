@@ -83,6 +83,8 @@ func (w *waiter) awaitFile(d transfer.Download) bool {
 	switch {
 	case state == sources.Overdue && w.input.RowCount >= minLongListRowCount && w.isExcused(d.Origin):
 		// The origin sends shares and plaintexts before the copies of a list.
+	case state == sources.Overdue && w.input.RowCount >= minLongListRowCount && !w.timing.IsLate && !w.downloads.IsStalled(d.File):
+		// Malicious operators can delay the start of a copy by claiming the origin's other files first.
 	case state == sources.Overdue && w.downloads.IsStalled(d.File) && !w.hasEarlierProofs():
 		w.delays.AwaitWithheldFile(d.Origin)
 	case state == sources.Overdue:
