@@ -12,7 +12,9 @@ import (
 	"petrel.example/petrel/internal/machine/recovery"
 	"petrel.example/petrel/internal/machine/rotation"
 	"petrel.example/petrel/internal/operator/api"
+	"petrel.example/petrel/internal/operator/operatordir"
 	"petrel.example/petrel/internal/operator/rosterchange"
+	"petrel.example/petrel/internal/pool/membership"
 	"petrel.example/petrel/internal/service/keyring"
 	"petrel.example/petrel/protocol"
 )
@@ -48,6 +50,13 @@ func (o *Operator) runJoining(ctx context.Context) (err error) {
 			return records.MarkRecovered()
 		},
 	})
+	if address := directory.Config.PoolListen; address != "" { // Its pool must be complete when its roster starts.
+		joinServer, err := o.startJoinServer(address)
+		if err != nil {
+			return err
+		}
+		defer joinServer.Close()
+	}
 	listener, err := o.apiListener.open(directory.Config.APIListen)
 	if err != nil {
 		return err
@@ -70,6 +79,18 @@ func (o *Operator) runJoining(ctx context.Context) (err error) {
 		return err
 	})
 	return loops.Wait()
+}
+
+func (o *Operator) startJoinServer(address string) (*membership.Coordinator, error) {
+	directory := o.options.Directory
+	listener, err := operatordir.Listen("pool_listen", address)
+	if err != nil {
+		return nil, err
+	}
+	return membership.StartJoinServer(membership.CoordinatorConfig{
+		Key: directory.IdentityKey, NetworkID: o.network.ID, Listener: listener, Logger: o.logger,
+		Members: membership.MemberList(directory.GetPath(operatordir.WorkersName)),
+	})
 }
 
 // waitForRoster returns errRosterChanged once a later roster than that of this process has started with the operator.

@@ -33,6 +33,9 @@ const (
 // ErrRefused is wrapped by the error of a dial that the other process has refused, with its cause.
 var ErrRefused = errors.New("refused")
 
+// ErrNotReady is the error with which Serve closes a connection without an answer, so that the dialer tries again.
+var ErrNotReady = errors.New("not ready")
+
 // ErrWrongKey means that the process at an address does not have the pinned key.
 var ErrWrongKey = errors.New("the process at this address has another key")
 
@@ -148,7 +151,9 @@ func Serve[Greeting any](
 
 func (c *Connection) answerGreeting(admission Admission, refusal error) {
 	if refusal != nil {
-		c.writeValue(refusal.Error())
+		if !errors.Is(refusal, ErrNotReady) {
+			c.writeValue(refusal.Error())
+		}
 		c.Close()
 		return
 	}

@@ -95,16 +95,13 @@ type session struct {
 
 // StartCoordinator takes over config.Listener. If no worker has joined, it returns with the in-process layout formed.
 func StartCoordinator(config CoordinatorConfig) (_ *Coordinator, err error) {
-	config.Release = cmp.Or(config.Release, GetRelease())
-	c := &Coordinator{config: config, changes: make(chan struct{}, 1), sessions: map[protocol.PublicKey]*session{}}
-	c.lifetime, c.cancel = context.WithCancelCause(context.Background())
-	c.refusalLogs.First, c.refusalLogs.Interval = pool.MaxWorkerCount, time.Second
+	c, err := newCoordinator(config)
 	defer func() {
 		if err != nil {
 			c.Close()
 		}
 	}()
-	if c.host, err = lan.NewHost(config.Key); err != nil {
+	if err != nil {
 		return nil, err
 	}
 	members, err := c.reloadMembers()
@@ -124,6 +121,35 @@ func StartCoordinator(config CoordinatorConfig) (_ *Coordinator, err error) {
 		c.tasks.Go(c.maintainLayouts)
 	}
 	return c, nil
+}
+
+// StartJoinServer takes over config.Listener for an operator that runs no services yet. It redeems tokens, and lets
+// the workers that have joined redial. Of config it uses only Key, NetworkID, Release, Listener, Members and Logger.
+func StartJoinServer(config CoordinatorConfig) (*Coordinator, error) {
+	c, err := newCoordinator(config)
+	if err != nil {
+		c.Close()
+		return nil, err
+	}
+	c.tasks.Go(func() {
+		lan.Serve(c.host, config.Listener, func(key protocol.PublicKey, request greeting) (lan.Admission, error) {
+			if request.Token == nil {
+				return lan.Admission{}, lan.ErrNotReady
+			}
+			return c.admitConnection(key, request)
+		})
+	})
+	return c, nil
+}
+
+// newCoordinator returns a coordinator that needs Close, also with an error.
+func newCoordinator(config CoordinatorConfig) (c *Coordinator, err error) {
+	config.Release = cmp.Or(config.Release, GetRelease())
+	c = &Coordinator{config: config, changes: make(chan struct{}, 1), sessions: map[protocol.PublicKey]*session{}}
+	c.lifetime, c.cancel = context.WithCancelCause(context.Background())
+	c.refusalLogs.First, c.refusalLogs.Interval = pool.MaxWorkerCount, time.Second
+	c.host, err = lan.NewHost(config.Key)
+	return c, err
 }
 
 // Close ends the layout and all sessions, and waits for the layout's services to stop.
