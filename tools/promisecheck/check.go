@@ -38,7 +38,7 @@ func (r *record) checkRound(number int) {
 	if round.header != nil && previous.header != nil && round.header.Previous != previous.header.Hash {
 		r.addViolation("P3", "the header of round %d does not continue that of round %d", number, number-1)
 	}
-	if number < r.firstLabel {
+	if r.checkKeys(number); number < r.firstLabel {
 		return
 	}
 	if round.content != nil {
@@ -142,7 +142,7 @@ func (r *record) checkMinimum(label int) {
 
 // isEveryOperatorReady reports whether all probes succeeded while label was open.
 func (r *record) isEveryOperatorReady(label int) bool {
-	for operator := 1; operator <= len(r.network.Operators); operator++ {
+	for _, operator := range r.network.getRoster(label).members {
 		if !r.hasOnlyStatuses(operator, r.network.getCutoff(label-1), r.network.getCutoff(label), http.StatusOK) {
 			return false
 		}
@@ -152,10 +152,10 @@ func (r *record) isEveryOperatorReady(label int) bool {
 
 // getQuorumDelay returns the time from the round's cutoff until a quorum of operators is in times, or until now.
 func (r *record) getQuorumDelay(number int, times map[int]time.Time) time.Duration {
-	if len(times) < r.network.getQuorum() {
+	if len(times) < r.network.getQuorum(number) {
 		return time.Since(r.network.getCutoff(number))
 	}
-	return slices.SortedFunc(maps.Values(times), time.Time.Compare)[r.network.getQuorum()-1].Sub(r.network.getCutoff(number))
+	return slices.SortedFunc(maps.Values(times), time.Time.Compare)[r.network.getQuorum(number)-1].Sub(r.network.getCutoff(number))
 }
 
 func compareProbeEnd(p probe, t time.Time) int { return p.end.Compare(t) }
@@ -173,7 +173,7 @@ func (r *record) hasOnlyStatuses(operator int, start, end time.Time, statuses ..
 func (r *record) listStableOperators(number int, statuses ...int) (operators []int) {
 	cutoff := r.network.getCutoff(number)
 	end := cutoff.Add(min(r.getQuorumDelay(number, r.rounds[number].headerTimes), publicationLimit-clockTolerance))
-	for operator := 1; operator <= len(r.network.Operators); operator++ {
+	for _, operator := range r.network.getRoster(number).members {
 		if r.hasOnlyStatuses(operator, cutoff, end, statuses...) {
 			operators = append(operators, operator)
 		}
@@ -183,7 +183,7 @@ func (r *record) listStableOperators(number int, statuses ...int) (operators []i
 
 func (r *record) checkDelay(number int) {
 	times := r.rounds[number].headerTimes
-	if ready := r.listStableOperators(number, http.StatusOK); len(ready) >= r.network.getQuorum() && r.getQuorumDelay(number, times) > publicationLimit {
+	if ready := r.listStableOperators(number, http.StatusOK); len(ready) >= r.network.getQuorum(number) && r.getQuorumDelay(number, times) > publicationLimit {
 		r.addViolation("P4", "round %d took over %v although operators %v stayed ready", number, publicationLimit, ready)
 	}
 	for operator, servedAt := range times {

@@ -74,9 +74,9 @@ func newValidRecord() *record {
 	}
 	var h header
 	for index, id := range []submissionID{firstID, carriedID, expiredID} {
-		h = header{Round: index + 1, Previous: h.Hash, Configuration: n.hashConfiguration()}
+		h = header{Round: index + 1, Previous: h.Hash, Configuration: n.hashConfiguration(nil, index+1)}
 		r.rounds[h.Round].content = &content{isSorted: true}
-		if s := r.addSubmission(id, hashLeaf(derivePayload(id))); id != expiredID {
+		if s := r.addSubmission(id, derivePayload(id)); id != expiredID {
 			s.hasReceipt, h.InputCount, h.InputRoot, h.OutputRoot = true, 1, hashLeaf(id[:]), s.payloadHash
 			publishSubmission(r, h.Round, id)
 		}
@@ -85,6 +85,7 @@ func newValidRecord() *record {
 			r.addHeader(operator, h, n.getCutoff(h.Round).Add(publicationLimit))
 		}
 	}
+	r.addConfiguration(1, configuration{Header: h})
 	return r
 }
 

@@ -49,15 +49,15 @@ func (r *record) getDeadline(number int) time.Time {
 		times = append(times, f.start, f.end)
 	}
 	slices.SortFunc(times, time.Time.Compare)
-	start := r.network.getCutoff(number)
+	start, signers := r.network.getCutoff(number), r.network.getRoster(number)
 	for index := 1; index < len(times) && times[index-1].Before(start.Add(publicationLimit)); index++ {
 		isFaulty := map[int]bool{}
 		for _, f := range r.faults {
-			if f.start.Before(times[index]) && f.end.After(times[index-1]) {
+			if f.start.Before(times[index]) && f.end.After(times[index-1]) && slices.Contains(signers.members, f.operator) {
 				isFaulty[f.operator] = true
 			}
 		}
-		if len(r.network.Operators)-len(isFaulty) < r.network.getQuorum() && times[index].After(start) {
+		if len(signers.members)-len(isFaulty) < signers.Threshold && times[index].After(start) {
 			start = times[index]
 		}
 	}

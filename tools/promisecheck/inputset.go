@@ -27,8 +27,9 @@ type decision struct {
 }
 
 type seal struct {
-	Tips      []tip
-	Signature signature
+	Tips       []tip
+	Amendments []amendment
+	Signature  signature
 }
 
 type tip struct {
@@ -36,11 +37,18 @@ type tip struct {
 	Hash  hash
 }
 
-// verifyDecision requires a quorum's seals, and commits by a quorum or early commits by all. It returns the value digest.
+// verifyDecision requires a quorum's seals with approved amendments, and commits by a quorum or early commits by all. It returns the value digest.
 func (n *network) verifyDecision(d decision, round int) (digest hash, err error) {
 	fields, previousOperator := []any{len(d.Value.Seals)}, 0
 	for _, s := range d.Value.Seals {
-		sealDigest := hashMessage("seal", round, len(s.Tips), s.Tips, 0) // The network has no amendments.
+		var amendmentDigests []hash
+		for _, a := range s.Amendments {
+			if err := n.verifyApprovals(a, round); err != nil {
+				return digest, fmt.Errorf("amendment: %w", err)
+			}
+			amendmentDigests = append(amendmentDigests, a.computeDigest())
+		}
+		sealDigest := hashMessage("seal", round, len(s.Tips), s.Tips, len(amendmentDigests), amendmentDigests)
 		if s.Signature.Operator <= previousOperator {
 			return digest, errors.New("the seals do not ascend by operator")
 		}
@@ -51,12 +59,12 @@ func (n *network) verifyDecision(d decision, round int) (digest hash, err error)
 	}
 	digest = hashMessage("value", fields...)
 	switch {
-	case len(d.Value.Seals) < n.getQuorum():
-		return digest, fmt.Errorf("%d seals, expected at least %d", len(d.Value.Seals), n.getQuorum())
+	case len(d.Value.Seals) < n.getQuorum(round):
+		return digest, fmt.Errorf("%d seals, expected at least %d", len(d.Value.Seals), n.getQuorum(round))
 	case len(d.EarlyCommits) > 0:
-		return digest, n.verifySignatures(d.EarlyCommits, len(n.Operators), earlyCommitStatement, round, d.View, digest)
+		return digest, n.verifySignatures(d.EarlyCommits, len(n.getRoster(round).Operators), earlyCommitStatement, round, d.View, digest)
 	}
-	return digest, n.verifySignatures(d.Commits, n.getQuorum(), commitStatement, round, d.View, digest)
+	return digest, n.verifySignatures(d.Commits, n.getQuorum(round), commitStatement, round, d.View, digest)
 }
 
 // listDecidedIDs returns the IDs under the round's decided tips, with repeats. batchFile is batches.bin.

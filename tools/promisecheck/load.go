@@ -11,6 +11,7 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"os"
+	"path/filepath"
 	"slices"
 	"strconv"
 	"sync/atomic"
@@ -33,11 +34,15 @@ func (r *recorder) sendLabel(label int) error {
 	if count <= 2*r.network.MinRoundSize {
 		lateCount, overrun, sendInterval = 0, 0, duration/4/time.Duration(count)
 	}
+	requestSize := r.getRequestSize(count)
 	submissions, bodies, err := r.encryptPayloads(label, count+lateCount)
 	if err != nil {
 		return err
 	}
-	requestSize := r.getRequestSize(count)
+	if r.ledgerPath != "" {
+		submissions = submissions[:r.chargeSubmissions(submissions, bodies)]
+		count = min(count, len(submissions))
+	}
 	for index, s := range submissions {
 		offset := overrun + time.Duration(index-count)*sendInterval
 		isLate := index >= count
@@ -63,7 +68,7 @@ func (r *recorder) sendLabel(label int) error {
 			// Lookups race with both publications, and some come long after them.
 			remaining := r.network.getCutoff(len(r.rounds)-1).Sub(cutoff) - offset
 			for _, interval := range []time.Duration{min(2*duration, remaining), remaining} {
-				r.scheduleTask(cutoff.Add(offset+rand.N(interval)), func() { _ = r.lookUp(r.endpoints[rand.N(len(r.endpoints))], s.id) })
+				r.scheduleTask(cutoff.Add(offset+rand.N(interval)), func() { _ = r.lookUp(r.shuffleEndpoints(label, len(r.rounds)-1)[0], s.id) })
 			}
 		}
 	}
@@ -86,7 +91,19 @@ func (r *recorder) encryptPayloads(label, count int) (submissions []*submission,
 	for payload := range slices.Chunk(payloads, payloadSize) {
 		input = append(hex.AppendEncode(input, payload), '\n')
 	}
-	command := r.newCommand("encrypt", "--issuer-key", r.issuerKeyPath, "--round", strconv.Itoa(label))
+	arguments := []string{"encrypt", "--round", strconv.Itoa(label)}
+	if r.ledgerPath == "" {
+		arguments = append(arguments, "--issuer-key", r.issuerKeyPath)
+	}
+	var latest configuration
+	if r.runLocked(func() { latest = r.configuration }); latest.text != nil {
+		path := filepath.Join(r.temporaryDirectory, "amendments.json")
+		if err := os.WriteFile(path, latest.text, 0o600); err != nil {
+			return nil, nil, err
+		}
+		arguments = append(arguments, "--amendments", path)
+	}
+	command := r.newCommand(arguments...)
 	command.Stdin, command.Stderr = bytes.NewReader(input), os.Stderr
 	output, err := command.Output()
 	lines := bytes.Fields(output)
@@ -98,8 +115,10 @@ func (r *recorder) encryptPayloads(label, count int) (submissions []*submission,
 		if err != nil || len(body) != submissionSize {
 			return nil, nil, fmt.Errorf("line %d of petrel encrypt is not %d bytes in base64", index+1, submissionSize)
 		}
-		id, payloadHash := r.network.computeID(label, body), hashLeaf(payloads[index*payloadSize:][:payloadSize])
-		r.runLocked(func() { submissions = append(submissions, r.addSubmission(id, payloadHash)) })
+		id := r.network.computeID(label, body)
+		r.runLocked(func() {
+			submissions = append(submissions, r.addSubmission(id, payloads[index*payloadSize:][:payloadSize]))
+		})
 		bodies = append(bodies, body)
 	}
 	return submissions, bodies, nil
@@ -109,9 +128,11 @@ func (r *recorder) encryptPayloads(label, count int) (submissions []*submission,
 // or a quorum has refused the label as expired.
 // Two entries, which change with the label, get 80% of the first attempts and their share of the rest.
 func (r *recorder) sendSubmissions(kind string, submissions []*submission, bodies [][]byte) {
-	label, order := submissions[0].id.getLabel(), rand.Perm(len(r.endpoints))
+	label := submissions[0].id.getLabel()
+	order, members := r.shuffleEndpoints(label, label), r.network.getRoster(label).members
 	if rand.N(10) < 8 {
-		preferred := slices.Index(order, (label+rand.N(2))%len(order))
+		operator := members[(label+rand.N(2))%len(members)]
+		preferred := slices.IndexFunc(order, func(e *endpoint) bool { return e.operator == operator })
 		order[0], order[preferred] = order[preferred], order[0]
 	}
 	r.runLocked(func() {
@@ -124,8 +145,8 @@ func (r *recorder) sendSubmissions(kind string, submissions []*submission, bodie
 	})
 	var hasReceipts atomic.Bool
 	var expiredCount atomic.Int64
-	for attemptIndex := 0; attemptIndex < maxAttemptCount && !hasReceipts.Load() && int(expiredCount.Load()) < r.network.getQuorum(); attemptIndex++ {
-		e, backoff := r.endpoints[order[attemptIndex%len(order)]], min(100*time.Millisecond<<attemptIndex, 8*time.Second)
+	for attemptIndex := 0; attemptIndex < maxAttemptCount && !hasReceipts.Load() && int(expiredCount.Load()) < r.network.getQuorum(label); attemptIndex++ {
+		e, backoff := order[attemptIndex%len(order)], min(100*time.Millisecond<<attemptIndex, 8*time.Second)
 		select {
 		case e.submitSlots <- struct{}{}:
 		default:

@@ -15,14 +15,15 @@ type record struct {
 	firstLabel int
 	output     io.Writer
 
-	mutex        sync.Mutex
-	rounds       []roundRecord // Indexed by round number or label; element 0 is unused.
-	submissions  map[submissionID]*submission
-	lookups      []lookup
-	probes       map[int][]probe // By operator, in time order.
-	faults       []fault
-	hasAllFaults bool                       // The schedule is read only at the end.
-	violations   map[string]map[string]bool // The distinct messages for each promise.
+	mutex         sync.Mutex
+	rounds        []roundRecord // Indexed by round number or label; element 0 is unused.
+	submissions   map[submissionID]*submission
+	lookups       []lookup
+	probes        map[int][]probe // By operator, in time order.
+	configuration configuration
+	faults        []fault
+	hasAllFaults  bool                       // The schedule is read only at the end.
+	violations    map[string]map[string]bool // The distinct messages for each promise.
 }
 
 type roundRecord struct {
@@ -34,6 +35,7 @@ type roundRecord struct {
 	content         *content
 	valueDigest     hash // Of the first decision that an operator served.
 	hasEarlyCommits bool
+	amendments      []amendment       // Of the decision.
 	shuffleCount    int               // Of the first chain that an operator served.
 	headerTimes     map[int]time.Time // When each operator first served the header.
 	contentTimes    map[int]time.Time // When the first download from each operator ended.
@@ -45,6 +47,8 @@ type submission struct {
 	id          submissionID
 	index       int
 	payloadHash hash
+	recipient   [recipientSize]byte // The start of the payload.
+	isSigned    bool                // By the ledger's back end.
 	isSent      bool
 	hasReceipt  bool
 	isOnTime    bool // A receipt arrived before the cutoff of its label.
@@ -126,15 +130,24 @@ func (r *record) addViolation(promise, format string, arguments ...any) {
 	r.violations[promise][message] = true
 }
 
-func (r *record) addSubmission(id submissionID, payloadHash hash) *submission {
+func (r *record) addSubmission(id submissionID, payload []byte) *submission {
 	round := &r.rounds[id.getLabel()]
-	added := &submission{id: id, index: len(round.submissions), payloadHash: payloadHash}
+	added := &submission{id: id, index: len(round.submissions), payloadHash: hashLeaf(payload), recipient: [recipientSize]byte(payload)}
 	round.submissions, r.submissions[id] = append(round.submissions, added), added
 	return added
 }
 
-// addHeader records a header that operator served, and reports whether it is valid and equal to all others of its round.
+// addHeader is checkHeader, and records when an operator of the round's roster first served the header.
 func (r *record) addHeader(operator int, h header, now time.Time) bool {
+	isValid := r.checkHeader(operator, h)
+	if isValid && h.Round < len(r.rounds) && r.network.isMember(operator, h.Round) && r.rounds[h.Round].headerTimes[operator].IsZero() {
+		r.rounds[h.Round].headerTimes[operator] = now
+	}
+	return isValid
+}
+
+// checkHeader records a header that operator served, and reports whether it is valid and equal to all others of its round.
+func (r *record) checkHeader(operator int, h header) bool {
 	if err := r.network.verifyHeader(h); err != nil {
 		r.addViolation("P3", "operator %d served an invalid header for round %d: %v", operator, h.Round, err)
 		return false
@@ -145,16 +158,10 @@ func (r *record) addHeader(operator int, h header, now time.Time) bool {
 	round := &r.rounds[h.Round]
 	if round.header == nil {
 		round.header = &h
-		if h.Configuration != r.network.hashConfiguration() {
-			r.addViolation("configuration", "round %d has amendments, expected none", h.Round)
-		}
 	}
 	if round.header.Hash != h.Hash {
 		r.addViolation("P3", "fork in round %d: operator %d served header %x after %x", h.Round, operator, h.Hash, round.header.Hash)
 		return false
-	}
-	if round.headerTimes[operator].IsZero() {
-		round.headerTimes[operator] = now
 	}
 	return true
 }
@@ -167,6 +174,9 @@ func (r *record) addDecision(operator, number int, d decision) {
 		r.addViolation("P3", "operator %d served an invalid decision for round %d: %v", operator, number, err)
 	case round.valueDigest == hash{}:
 		round.valueDigest, round.hasEarlyCommits = digest, len(d.EarlyCommits) > 0
+		for _, s := range d.Value.Seals {
+			round.amendments = append(round.amendments, s.Amendments...)
+		}
 	case round.valueDigest != digest:
 		r.addViolation("P3", "two decisions for round %d: operator %d served %x after %x", number, operator, digest, round.valueDigest)
 	}
@@ -190,6 +200,3 @@ func parseContent(h header, inputs, outputs []byte) (*content, error) {
 	}
 	return parsed, nil
 }
-
-// hashConfiguration returns the configuration hash of a network without amendments.
-func (n *network) hashConfiguration() hash { return hashMessage("configuration", n.ID, 0) }

@@ -22,7 +22,7 @@ func (round *roundRecord) countReceipts() (count int) {
 func (r *recorder) reportRounds() {
 	for number := r.firstLabel; number < len(r.rounds); number++ {
 		for isServed := false; !isServed; time.Sleep(pollInterval) {
-			r.runLocked(func() { isServed = len(r.rounds[number].contentTimes) >= r.network.getQuorum() })
+			r.runLocked(func() { isServed = len(r.rounds[number].contentTimes) >= r.network.getQuorum(number) })
 		}
 		r.runLocked(func() {
 			r.printRound(number)
@@ -31,6 +31,9 @@ func (r *recorder) reportRounds() {
 		if (number-r.firstLabel)%r.verifyInterval == 0 {
 			r.tasks.Go(func() { r.verifyRound(number) })
 		}
+	}
+	if r.ledgerPath != "" {
+		r.waitForSettlement()
 	}
 }
 
@@ -84,6 +87,19 @@ func (r *record) printIntakeSummary() {
 	fmt.Fprintf(r.output, "the slowest submit request took %.2f s, and %d took over %v, paused and unreachable operators included\n", maxDuration.Seconds(), slowCount, replyLimit)
 }
 
+// printKeySummary lists the rounds in which another key or roster began to apply.
+func (r *record) printKeySummary() {
+	var keyRounds, rosterRounds []int
+	for number := max(r.firstLabel, 2); number < len(r.rounds); number++ {
+		if h := r.rounds[number].header; h != nil && h.KeyFirstLabel == number {
+			if keyRounds = append(keyRounds, number); r.network.getRoster(number).firstLabel == number {
+				rosterRounds = append(rosterRounds, number)
+			}
+		}
+	}
+	fmt.Fprintf(r.output, "first rounds of new keys: %v, and of new rosters: %v\n", keyRounds, rosterRounds)
+}
+
 // printSummary prints the totals and the verdict, and returns the exit code.
 func (r *recorder) printSummary(isComplete bool) int {
 	var receiptCount, outputCount, cascadeCount, verifiedCount, stableCount, earlyCount int
@@ -94,7 +110,7 @@ func (r *recorder) printSummary(isComplete bool) int {
 		round := &r.rounds[number]
 		receiptCount, cascadeCount = receiptCount+round.countReceipts(), cascadeCount+round.cascadeCount
 		delay, ready := r.getQuorumDelay(number, round.headerTimes), r.listStableOperators(number, http.StatusOK)
-		if len(ready) >= r.network.getQuorum() && delay > 0 {
+		if len(ready) >= r.network.getQuorum(number) && delay > 0 {
 			stableCount, maxStableDelay = stableCount+1, max(maxStableDelay, delay)
 		}
 		if round.hasEarlyCommits {
@@ -118,6 +134,7 @@ func (r *recorder) printSummary(isComplete bool) int {
 	fmt.Fprintf(r.output, "rounds %d to %d: %d submissions, %d with a receipt, %d outputs\n", r.firstLabel, len(r.rounds)-1, len(r.submissions), receiptCount, outputCount)
 	fmt.Fprintf(r.output, "submit requests: %v\nlookups: %v\n", r.outcomeCounts, lookupCounts)
 	r.printIntakeSummary()
+	r.printKeySummary()
 	fmt.Fprintf(r.output, "a quorum stayed ready in %d rounds, of which the slowest took %.1f s\n", stableCount, maxStableDelay.Seconds())
 	fmt.Fprintf(r.output, "%d non-empty transcripts verified, %d shuffle chains checked, %d of %d operators caught up\n",
 		verifiedCount, cascadeCount, len(r.hasCaughtUp), len(r.endpoints))

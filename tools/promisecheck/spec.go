@@ -4,6 +4,7 @@ package main
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/ed25519"
 	"crypto/sha256"
 	"encoding/binary"
@@ -13,6 +14,7 @@ import (
 	"math/bits"
 	"strconv"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -60,20 +62,17 @@ func (id *submissionID) UnmarshalText(text []byte) error {
 }
 
 type network struct {
-	ID           hash      `json:"network_id"`
-	CeremonyID   hash      `json:"ceremony_id"`
-	GenesisTime  time.Time `json:"genesis_time"`
-	RoundSeconds float64   `json:"round_duration_seconds"`
-	MinRoundSize int       `json:"min_round_size"`
-	Threshold    int
-	Operators    []rosterEntry
+	ID              hash      `json:"network_id"`
+	CeremonyID      hash      `json:"ceremony_id"`
+	GenesisTime     time.Time `json:"genesis_time"`
+	RoundSeconds    float64   `json:"round_duration_seconds"`
+	KeyEpochSeconds float64   `json:"key_epoch_duration_seconds"`
+	MinRoundSize    int       `json:"min_round_size"`
+	Threshold       int
+	Operators       []rosterEntry
 
-	validSignatures sync.Map // The receipts of one batch repeat its signatures.
-}
-
-type rosterEntry struct {
-	URL string `json:"api_url"`
-	Key hash   `json:"identity_key"`
+	chain           atomic.Pointer[[]roster] // Nil before the first roster change.
+	validSignatures sync.Map                 // The receipts of one batch repeat its signatures.
 }
 
 type signature struct {
@@ -94,18 +93,15 @@ type receipt struct {
 }
 
 type header struct {
-	Round             int
-	Previous          hash `json:"previous_header_hash"`
-	Configuration     hash `json:"configuration_hash"`
-	InputCount        int  `json:"input_count"`
-	InputRoot         hash `json:"input_root"`
-	OutputRoot        hash `json:"output_root"`
-	KeyID             hash `json:"key_id"`
-	KeyFirstLabel     int  `json:"key_first_label"`
-	NextKeyID         hash `json:"next_key_id"`
-	NextKeyFirstLabel int  `json:"next_key_first_label"`
-	Hash              hash `json:"header_hash"`
-	Signatures        []signature
+	Round         int
+	Previous      hash `json:"previous_header_hash"`
+	Configuration hash `json:"configuration_hash"`
+	InputCount    int  `json:"input_count"`
+	InputRoot     hash `json:"input_root"`
+	OutputRoot    hash `json:"output_root"`
+	keyMembers
+	Hash       hash `json:"header_hash"`
+	Signatures []signature
 }
 
 type lookupResponse struct {
@@ -181,8 +177,11 @@ func hashMessage2(name string, fields ...any) hash {
 func encodeFields(domain string, fields ...any) []byte {
 	message := append(binary.BigEndian.AppendUint64(nil, uint64(len(domain))), domain...)
 	for _, field := range fields {
-		if number, isInt := field.(int); isInt {
-			field = uint64(number)
+		switch value := field.(type) {
+		case int:
+			field = uint64(value)
+		case string:
+			message, field = binary.BigEndian.AppendUint64(message, uint64(len(value))), []byte(value)
 		}
 		var err error
 		if message, err = binary.Append(message, binary.BigEndian, field); err != nil {
@@ -232,7 +231,7 @@ func isValidPath(id submissionID, index, count int, path []hash, root hash) bool
 	return len(path) == 0 && node == root
 }
 
-func (n *network) getQuorum() int { return n.Threshold }
+func (n *network) getQuorum(round int) int { return n.getRoster(round).Threshold }
 
 func (n *network) getRoundDuration() time.Duration {
 	return time.Duration(n.RoundSeconds * float64(time.Second)).Round(time.Millisecond)
@@ -242,28 +241,34 @@ func (n *network) getCutoff(round int) time.Time {
 	return n.GenesisTime.Add(time.Duration(round) * n.getRoundDuration())
 }
 
+func (n *network) getOpenRound() int { return int(time.Since(n.GenesisTime)/n.getRoundDuration()) + 1 }
+
 func (n *network) computeID(label int, submission []byte) submissionID {
 	digest := hashMessage("submission-id", n.ID, label, submission[ciphertextOffset:][:ciphertextSize])
 	return submissionID(append(binary.BigEndian.AppendUint64(nil, uint64(label)), digest[:]...))
 }
 
-// verifySignatures requires at least minCount signatures, all valid and by distinct operators.
+// verifySignatures requires at least minCount signatures, all valid and by distinct operators of the roster of round.
 func (n *network) verifySignatures(signatures []signature, minCount, statementType, round, slot int, digest hash) error {
+	return n.verifyRosterSignatures(n.getRoster(round), signatures, minCount, statementType, round, slot, digest)
+}
+
+func (n *network) verifyRosterSignatures(signers roster, signatures []signature, minCount, statementType, round, slot int, digest hash) error {
 	if len(signatures) < minCount {
 		return fmt.Errorf("%d signatures, expected at least %d", len(signatures), minCount)
 	}
 	hasSigned := map[int]bool{}
 	for _, s := range signatures {
-		if s.Operator < 1 || s.Operator > len(n.Operators) || hasSigned[s.Operator] {
+		if s.Operator < 1 || s.Operator > len(signers.Operators) || hasSigned[s.Operator] {
 			return fmt.Errorf("signer %d is unknown or repeated", s.Operator)
 		}
 		hasSigned[s.Operator] = true
-		message := encodeMessage("statement", n.ID, s.Operator, statementType, round, slot, digest)
+		message := encodeMessage("statement", signers.id, s.Operator, statementType, round, slot, digest)
 		cacheKey := sha256.Sum256(append(s.Signature[:], message...))
 		if _, isCached := n.validSignatures.Load(cacheKey); isCached {
 			continue
 		}
-		if !ed25519.Verify(n.Operators[s.Operator-1].Key[:], message, s.Signature[:]) {
+		if !ed25519.Verify(signers.Operators[s.Operator-1].Key[:], message, s.Signature[:]) {
 			return fmt.Errorf("invalid signature by operator %d", s.Operator)
 		}
 		n.validSignatures.Store(cacheKey, nil)
@@ -280,9 +285,10 @@ func (n *network) verifyReceipt(r receipt, id submissionID) error {
 		return errors.New("invalid Merkle path")
 	}
 	batchHash := hashMessage("batch", b.Label, b.Source, b.Lane, b.Sequence, b.Parent, b.Count, b.Root, b.Body)
-	err := n.verifySignatures(r.Signatures, n.getQuorum(), ackStatement, b.Label, 0, batchHash)
-	if isSupermajority := n.getQuorum() > len(n.Operators)/2+1; err != nil && isSupermajority {
-		return n.verifySignatures(r.Signatures, n.getQuorum(), ackStatement, b.Label, 1, batchHash)
+	signers := n.getRoster(b.Label)
+	err := n.verifySignatures(r.Signatures, signers.Threshold, ackStatement, b.Label, 0, batchHash)
+	if isSupermajority := signers.Threshold > len(signers.Operators)/2+1; err != nil && isSupermajority {
+		return n.verifySignatures(r.Signatures, signers.Threshold, ackStatement, b.Label, 1, batchHash)
 	}
 	return err
 }
@@ -292,6 +298,9 @@ func (n *network) hashHeader(h header) hash {
 	if h.KeyFirstLabel != 0 { // The last field is key_lost, which no promise allows.
 		fields = append(fields, h.KeyID, h.KeyFirstLabel, h.NextKeyID, h.NextKeyFirstLabel, 0)
 	}
+	if h.RosterID != (hash{}) || h.NextRosterID != (hash{}) {
+		fields = append(fields, h.RosterID, h.NextRosterID)
+	}
 	return hashMessage("header", fields...)
 }
 
@@ -299,7 +308,10 @@ func (n *network) verifyHeader(h header) error {
 	if expected := n.hashHeader(h); h.Hash != expected {
 		return fmt.Errorf("header_hash is %x, expected %x", h.Hash, expected)
 	}
-	return n.verifySignatures(h.Signatures, n.getQuorum(), headerStatement, h.Round, 0, h.Hash)
+	if expected := n.getRoster(h.Round).id; cmp.Or(h.RosterID, n.ID) != expected {
+		return fmt.Errorf("roster_id is %x, expected %x", h.RosterID, expected)
+	}
+	return n.verifySignatures(h.Signatures, n.getQuorum(h.Round), headerStatement, h.Round, 0, h.Hash)
 }
 
 // verifyRoundProof reports whether proof shows the inclusion or the absence of id.
@@ -352,8 +364,8 @@ func (n *network) verifyLookup(response lookupResponse, id submissionID) error {
 // so a signature also checks those.
 func (n *network) verifyCascade(records transcriptRecords, h header) error {
 	stages, proofs := records.Mix.Stages, records.Mix.Proofs
-	if len(stages) < n.getQuorum() || len(proofs) != len(stages) {
-		return fmt.Errorf("%d shuffles with %d proofs, expected at least %d", len(stages), len(proofs), n.getQuorum())
+	if len(stages) < n.getQuorum(h.Round) || len(proofs) != len(stages) {
+		return fmt.Errorf("%d shuffles with %d proofs, expected at least %d", len(stages), len(proofs), n.getQuorum(h.Round))
 	}
 	stageID, list, hasShuffled := hash{}, stages[0].Stage.InputList, map[int]bool{}
 	for index, record := range stages {
@@ -387,8 +399,8 @@ func (n *network) verifyCascade(records transcriptRecords, h header) error {
 			}
 			hasShared[operator] = true
 		}
-		if len(hasShared) < n.getQuorum() {
-			return fmt.Errorf("%d check shares from row %d, expected %d", len(hasShared), start, n.getQuorum())
+		if len(hasShared) < n.getQuorum(h.Round) {
+			return fmt.Errorf("%d check shares from row %d, expected %d", len(hasShared), start, n.getQuorum(h.Round))
 		}
 		start = record.Slice.End
 	}

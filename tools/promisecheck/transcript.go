@@ -3,7 +3,6 @@ package main
 import (
 	"encoding/json"
 	"fmt"
-	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"slices"
@@ -23,8 +22,7 @@ func (r *recorder) verifyRound(number int) {
 	directory := filepath.Join(r.temporaryDirectory, strconv.Itoa(number))
 	defer os.RemoveAll(directory)
 	var err error
-	for _, index := range slices.Repeat(rand.Perm(len(r.endpoints)), 3) {
-		e := r.endpoints[index]
+	for _, e := range slices.Repeat(r.shuffleEndpoints(number, len(r.rounds)-1), 3) {
 		var files transcriptFiles
 		if files, err = r.downloadTranscript(e, number, directory); err != nil {
 			time.Sleep(pollInterval)
@@ -94,6 +92,7 @@ func (r *recorder) checkTranscript(operator, number int, files transcriptFiles) 
 		return
 	}
 	decided, err := listDecidedIDs(records, number, files["batches.bin"])
+	decided = slices.DeleteFunc(decided, func(id submissionID) bool { return id.getLabel() < round.header.KeyFirstLabel })
 	if expected := r.network.computeInputSet(decided, previous.content.inputs); err != nil || !slices.Equal(round.content.inputs, expected) {
 		r.reportViolation("input-set", "the %d inputs of round %d are not the %d that its decisions give: %v", len(round.content.inputs), number, len(expected), err)
 	}

@@ -6,8 +6,11 @@ import (
 	"bytes"
 	"cmp"
 	"encoding/hex"
+	"encoding/json"
 	"fmt"
+	"math/rand/v2"
 	"net/http"
+	"slices"
 	"time"
 )
 
@@ -80,29 +83,94 @@ func (r *recorder) waitForHeader(e *endpoint, number int) (h header) {
 	return h
 }
 
-// watchOperator reads each round when the operator publishes it. After the last, it reads all of them again, because
-// the operator may have lost its disk in between.
-func (r *recorder) watchOperator(e *endpoint) {
-	for number := r.firstLabel; number < len(r.rounds); number++ {
-		h := r.waitForHeader(e, number)
+// fetchConfiguration reads /v1/amendments, and starts to watch the operators that it adds.
+func (r *recorder) fetchConfiguration(e *endpoint) (c configuration, err error) {
+	if c.text, err = r.getBytes(e, "/v1/amendments"); err != nil {
+		return c, err
+	}
+	if err := json.Unmarshal(c.text, &c); err != nil {
+		r.reportViolation("api", "operator %d: GET /v1/amendments: %v", e.operator, err)
+		return c, err
+	}
+	r.runLocked(func() {
+		r.addConfiguration(e.operator, c)
+		r.watchNewOperators()
+	})
+	return c, nil
+}
+
+// watchNewOperators gives each operator of the known rosters an endpoint and its tasks. The caller holds the mutex.
+func (r *recorder) watchNewOperators() {
+	for _, operator := range r.network.listOperators()[len(r.endpoints):] {
+		e := newEndpoint(len(r.endpoints)+1, operator.URL)
+		r.endpoints = append(r.endpoints, e)
 		r.tasks.Go(func() {
+			r.retryUntilSuccess(e, func() error { _, err := r.fetchConfiguration(e); return err })
+			r.watchOperator(e)
+		})
+		go r.pollReadiness(e)
+	}
+}
+
+// shuffleEndpoints returns, in random order, the operators that are in the roster of either round.
+func (r *recorder) shuffleEndpoints(firstRound, secondRound int) (endpoints []*endpoint) {
+	r.runLocked(func() {
+		endpoints = slices.DeleteFunc(slices.Clone(r.endpoints), func(e *endpoint) bool {
+			return !r.network.isMember(e.operator, firstRound) && !r.network.isMember(e.operator, secondRound)
+		})
+	})
+	rand.Shuffle(len(endpoints), func(a, b int) { endpoints[a], endpoints[b] = endpoints[b], endpoints[a] })
+	return endpoints
+}
+
+// watchOperator reads each round of the operator's rosters when the operator publishes it. After the last cutoff, it reads
+// all rounds again, because the operator may have lost its disk in between. A newcomer must then serve the rounds before
+// its roster too, and a retired operator its own rounds and the change that retired it.
+func (r *recorder) watchOperator(e *endpoint) {
+	lastRound := 0
+	for number := r.firstLabel; number < len(r.rounds); number++ {
+		if !r.network.isMember(e.operator, number) {
+			time.Sleep(time.Until(r.network.getCutoff(number)))
+			continue
+		}
+		h := r.waitForHeader(e, number)
+		lastRound = number
+		r.tasks.Go(func() {
+			_, _ = r.fetchConfiguration(e) // The next round repeats the request.
 			r.retryUntilSuccess(e, func() error { return r.fetchContent(e, h, (e.operator+number)%3 == 0) })
 			r.fetchCascade(e, h)
 		})
 	}
-	r.waitForHeader(e, max(r.firstLabel-1, 1))
-	for number := r.firstLabel; number < len(r.rounds); number++ {
+	if lastRound > 0 {
+		r.waitForHeader(e, max(r.firstLabel-1, 1))
+	}
+	for number := r.firstLabel; number <= lastRound; number++ {
 		h := r.waitForHeader(e, number)
 		r.retryUntilSuccess(e, func() error { return r.fetchContent(e, h, false) })
 		var submissions []*submission
 		r.runLocked(func() { submissions = r.rounds[number].submissions })
-		if len(submissions) > 0 { // Normally the first is published and the last has expired.
+		if len(submissions) > 0 && number < lastRound { // Normally the first is published and the last has expired.
 			r.retryUntilSuccess(e, func() error { return r.lookUp(e, submissions[0].id) })
 			r.retryUntilSuccess(e, func() error { return r.lookUp(e, submissions[len(submissions)-1].id) })
 		}
 	}
-	r.retryUntilSuccess(e, func() error { return r.fetchEvidence(e) })
-	r.retryUntilSuccess(e, func() error { _, err := r.getBytes(e, "/readyz"); return err })
+	if lastRound > 0 { // Otherwise its roster starts after the run.
+		r.retryUntilSuccess(e, func() error {
+			c, err := r.fetchConfiguration(e)
+			if err == nil && c.Header.Round < lastRound {
+				err = fmt.Errorf("/v1/amendments has round %d, expected at least %d", c.Header.Round, lastRound)
+			}
+			return err
+		})
+		r.retryUntilSuccess(e, func() error { return r.fetchEvidence(e) })
+		r.retryUntilSuccess(e, func() error {
+			_, err := r.getBytes(e, "/readyz")
+			if !r.network.isMember(e.operator, r.network.getOpenRound()) {
+				return nil
+			}
+			return err
+		})
+	}
 	r.runLocked(func() { r.hasCaughtUp[e.operator] = true })
 }
 
@@ -134,7 +202,7 @@ func (r *recorder) fetchContent(e *endpoint, h header, isHex bool) error {
 	}
 	r.runLocked(func() {
 		round := &r.rounds[h.Round]
-		if round.content = parsed; round.contentTimes[e.operator].IsZero() {
+		if round.content = parsed; round.contentTimes[e.operator].IsZero() && r.network.isMember(e.operator, h.Round) {
 			round.contentTimes[e.operator] = time.Now()
 		}
 	})
