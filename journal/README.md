@@ -139,6 +139,8 @@ Each file in [bugs/](bugs) records one bug: its finder, symptom, cause, fix, cos
 | [replaced-tests-review](reviews/replaced-tests-review.md) | Whether the changed tests are as strict as before |
 | [tests-of-fixes](tests-of-fixes.md) | What independent testers ran against 0.4.0, and their open leads |
 | [promise-check](promise-check.md) | Checking the promises with independent code |
+| [newcomer-trial](newcomer-trial.md) | Following the manual and the packages of 0.5.0 without reading the code |
+| [upgrade-trial](upgrade-trial.md) | Upgrading from 0.4.0 under its wallets, and which stored data the tests open |
 
 ## Reviews
 

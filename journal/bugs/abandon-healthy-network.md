@@ -8,6 +8,10 @@ so a second store can pay them, and anybody can read them.
 **Fixed part.** `AbandonNetwork`, and `abandonNetwork` with a client, first ask the operators. They refuse if there is no fork, and the network has an unconsumed round or no overdue one.
 Only an answer can refuse, so they still need no operator. The guide and all examples use them; `-force` is for a stolen issuer key. `Abandon` has no network file, so it stays unconditional.
 
+**Fixed in 0.5.0: an unreadable latest header.** [The trial of the upgrade](../upgrade-trial.md) turned key epochs on under workers of 0.4.0, which stopped as they should. But their `abandon` then succeeded without `-force`, in Go and in TypeScript, and refunded 26 published submissions.
+It cannot hash the new headers, and took that error for an outage. Both SDKs now also ask for the round after the consumed one, which is the round that adopted the marker, and still has the old format.
+No operator can repair 0.4.0, since it could not show that release a recent header. The manual warns of it.
+
 **Rejected.** Running the worker first: a wallet that leaves because of a stolen key must not pay more. Refusing offline while the checkpoint is recent: that delays the exit from a fork by three rounds.
 
 **What remains, and why.** A wallet that reaches no operator sees the same whether the network is dead or only cut off from it. Abandonment must succeed in the first case, so it succeeds in the second.
