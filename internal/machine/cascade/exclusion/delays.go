@@ -67,7 +67,7 @@ func NewDelays(exclusions *Set, roundTiming *timing.Timing, stored DelayRecord) 
 	size := d.env.OperatorCount() + 1
 	d.record = DelayRecord{Round: exclusions.round, Totals: make([]float64, size), Charges: make([]time.Duration, size)}
 	if stored.Round == exclusions.round {
-		d.record.Epoch, d.record.Interrupted = stored.Epoch, stored.Interrupted
+		d.record.Epoch, d.record.Interrupted, d.record.OverBudget = stored.Epoch, stored.Interrupted, stored.OverBudget
 		copy(d.record.Totals, stored.Totals)
 		copy(d.record.Charges, stored.Charges)
 	}
@@ -87,7 +87,7 @@ func (d *Delays) FollowEpoch() bool {
 			d.record.Totals[peer] = total
 		}
 		clear(d.record.Charges)
-		d.record.Epoch, d.record.Interrupted = d.record.Epoch+1, 0
+		d.record.Epoch, d.record.Interrupted, d.record.OverBudget = d.record.Epoch+1, 0, 0
 		d.judgeTotals()
 	}
 	return hasEnded
@@ -112,6 +112,8 @@ func (d *Delays) GetTotal(peer int) float64 {
 	hasWithdrawn := d.exclusions.accusers[exclusionKey{d.record.Epoch, peer}].Contains(peer)
 	if hasWithdrawn || d.record.Interrupted.Contains(peer) {
 		return d.record.Totals[peer]
+	} else if d.record.OverBudget.Contains(peer) {
+		return d.record.Totals[peer] + 1
 	}
 	return d.record.Totals[peer] + min(float64(d.record.Charges[peer])/float64(d.timing.GetBudget()), 1)
 }
@@ -195,7 +197,9 @@ func (d *Delays) ChargeWaits(elapsed time.Duration, exempt machine.OperatorSet) 
 	}
 	if len(increases) <= d.env.GetMaxFaultCount() {
 		for peer, increase := range increases {
-			d.record.Charges[peer] += increase
+			if d.record.Charges[peer] += increase; d.HasSpentBudget(peer) {
+				d.record.OverBudget.Add(peer)
+			}
 		}
 	}
 }

@@ -144,3 +144,13 @@ func TestSpentBudgetMakesAnOutlierBesideAChargedQuorum(t *testing.T) {
 		t.Errorf("outliers %09b and growth %d, expected operators 2 to 5 and 1", d.outliers, d.GetGrowth())
 	}
 }
+
+// The failure detector's timeout is four times as long after this operator has been cut off.
+func TestSpentBudgetCountsInFullAfterTheTimeoutsHaveGrown(t *testing.T) {
+	d := newTestDelays(DelayRecord{})
+	d.charge(testBudget+time.Millisecond, 2)
+	d.timing.Step, d.timing.Stall = 4*d.timing.Step, 4*d.timing.Stall
+	if d.endEpoch(); !d.IsOutlier(2) || d.GetTotal(2) != 1 {
+		t.Errorf("total %v and IsOutlier %t, expected 1 and true", d.GetTotal(2), d.IsOutlier(2))
+	}
+}

@@ -24,6 +24,8 @@ type DelayRecord struct {
 	Totals       []float64       // In budgets, without Charges.
 	Charges      []time.Duration // In Epoch.
 	Interrupted  machine.OperatorSet
+	// OverBudget have spent a budget in Epoch. That counts in full, even if this operator's timeouts have grown since.
+	OverBudget machine.OperatorSet `cbor:",omitempty"`
 }
 
 // Store writes the DelayRecord if it has changed.
