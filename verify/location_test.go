@@ -12,6 +12,7 @@ import (
 	"testing/fstest"
 
 	"petrel.example/petrel/client"
+	"petrel.example/petrel/internal/testing/sample"
 	"petrel.example/petrel/internal/testing/testnet"
 	"petrel.example/petrel/internal/testing/testnet/vectorfile"
 	"petrel.example/petrel/protocol"
@@ -50,6 +51,7 @@ func compareLocationVerdicts(t *testing.T, network *protocol.Network, files fste
 }
 
 func TestVectorsHaveTheSameVerdictAtEveryLocation(t *testing.T) {
+	sample.SkipUnlessSelected(t)
 	t.Parallel()
 	vectorfile.RunStoredCases(t, "transcripts.json", func(file *transcriptVectors, input transcriptInput) (transcriptResult, error) {
 		compareLocationVerdicts(t, file.Network, buildCaseDirectory(file, input))

@@ -27,6 +27,7 @@ import (
 	"petrel.example/petrel/internal/operator/api/apitest"
 	"petrel.example/petrel/internal/testing/clustertest"
 	"petrel.example/petrel/internal/testing/postgrestest"
+	"petrel.example/petrel/internal/testing/sample"
 	"petrel.example/petrel/internal/tool/localpostgres"
 	"petrel.example/petrel/protocol"
 )
@@ -124,6 +125,7 @@ func TestBooksBalanceAfterACrashAtEachStep(t *testing.T) {
 	t.Parallel()
 	for _, victim := range []string{"worker", "database", "primary"} {
 		t.Run(victim, func(t *testing.T) {
+			sample.SkipUnlessSelected(t)
 			t.Parallel()
 			testCrashAtEachStep(t, victim)
 		})

@@ -11,6 +11,7 @@ import (
 	"testing"
 
 	"petrel.example/petrel/internal/crypto/group"
+	"petrel.example/petrel/internal/testing/sample"
 	"petrel.example/petrel/internal/tool/demo"
 	"petrel.example/petrel/internal/tool/localcluster"
 	"petrel.example/petrel/protocol"
@@ -76,6 +77,7 @@ func TestTwoDemosRunAtOnce(t *testing.T) {
 }
 
 func TestDemoRunsPools(t *testing.T) {
+	sample.SkipUnlessSelected(t)
 	runProcess(t, 2, "demo", "--workers", "1,65")
 	output, _ := runProcess(t, 0, "demo", "--submissions", "31", "--workers", "2,0,1", "--json")
 	var report demo.Report

@@ -9,6 +9,7 @@ import (
 
 	"petrel.example/petrel/internal/platform/keyfile"
 	"petrel.example/petrel/internal/platform/keyfile/keyfiletest"
+	"petrel.example/petrel/internal/testing/sample"
 )
 
 // setPassphrase makes passphrase that of this process and its children, and returns its file.
@@ -33,6 +34,7 @@ func expectEncryptedKeys(t *testing.T, directory string) {
 }
 
 func TestInitKeepsKeysEncrypted(t *testing.T) {
+	sample.SkipUnlessSelected(t)
 	interrupted, successor := t.TempDir(), t.TempDir()
 	keyfiletest.WriteEncryptedKey(t, interrupted+"/identity.key", "identity", make([]byte, 32), "first")
 	setPassphrase(t, "second")

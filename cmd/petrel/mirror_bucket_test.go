@@ -14,6 +14,7 @@ import (
 	"petrel.example/petrel/internal/operator/api/apitest"
 	"petrel.example/petrel/internal/platform/objectstore"
 	"petrel.example/petrel/internal/testing/s3test"
+	"petrel.example/petrel/internal/testing/sample"
 	"petrel.example/petrel/internal/tool/audit"
 	"petrel.example/petrel/verify"
 )
@@ -46,6 +47,7 @@ func (m *bucketMirror) expectRounds(t *testing.T, expected ...uint64) {
 }
 
 func TestMirrorInABucket(t *testing.T) {
+	sample.SkipUnlessSelected(t)
 	server := s3test.Start(t)
 	publicURL := server.URL + "/" + s3test.Bucket
 	for _, variable := range server.GetEnvironment() {

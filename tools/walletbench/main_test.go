@@ -10,9 +10,11 @@ import (
 	"testing"
 
 	"petrel.example/petrel/internal/testing/postgrestest"
+	"petrel.example/petrel/internal/testing/sample"
 )
 
 func TestReportHasTheDocumentedFields(t *testing.T) {
+	sample.SkipUnlessSelected(t)
 	postgrestest.Start(t) // It skips the test without PostgreSQL.
 	executable := filepath.Join(t.TempDir(), "walletbench")
 	if output, err := exec.Command("go", "build", "-o", executable, ".").CombinedOutput(); err != nil {

@@ -6,6 +6,8 @@ import (
 	"os"
 	"os/exec"
 	"testing"
+
+	"petrel.example/petrel/internal/testing/sample"
 )
 
 // TestEmulatedCPUs runs this package's tests on CPU models without AVX-512, where
@@ -22,6 +24,7 @@ func TestEmulatedCPUs(t *testing.T) {
 	t.Parallel()
 	for model, expected := range map[string]string{"Haswell": "avx2", "Haswell,-fma": "portable", "Nehalem": "portable"} {
 		t.Run(model, func(t *testing.T) {
+			sample.SkipUnlessSelected(t)
 			t.Parallel()
 			command := exec.CommandContext(t.Context(), emulator, "-cpu", model, os.Args[0], "-test.skip=TestEmulatedCPUs|TestSlowerKernels")
 			command.Env = append(os.Environ(), "PETREL_EXPECTED_KERNEL="+expected)

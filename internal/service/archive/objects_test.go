@@ -15,9 +15,11 @@ import (
 	"petrel.example/petrel/internal/crypto/cryptotest"
 	"petrel.example/petrel/internal/roundrecord"
 	"petrel.example/petrel/internal/testing/s3test"
+	"petrel.example/petrel/internal/testing/sample"
 )
 
 func TestObjectsAreCheckedOnTheWayToAndFromAnS3Server(t *testing.T) {
+	sample.SkipUnlessSelected(t)
 	proxy, content := s3test.Start(t).StartProxy(t), make([]byte, 64*contenthash.ChunkSize+5)
 	rand.Read(content)
 	entry, path := roundrecord.NewManifestEntry("list", content), filepath.Join(t.TempDir(), "list")

@@ -13,6 +13,7 @@ import (
 	"strings"
 	"testing"
 
+	"petrel.example/petrel/internal/testing/sample"
 	"petrel.example/petrel/internal/testing/testnet"
 	"petrel.example/petrel/protocol"
 )
@@ -70,7 +71,7 @@ func RunCasesInNetwork[Input, Result any](t *testing.T, fileName string, newNetw
 		}
 		return append(text, '\n')
 	}
-	t.Run("fresh", func(t *testing.T) { checkFile(t, generateFile(t, 9), evaluate) })
+	t.Run("fresh", func(t *testing.T) { checkFile(t, generateFile(t, 9), evaluate, true) })
 	t.Run("published", func(t *testing.T) {
 		if *shouldUpdate {
 			if err := os.WriteFile(getPath(fileName), generateFile(t, publishedOperatorCount), 0o644); err != nil {
@@ -87,12 +88,13 @@ func RunStoredCases[Input, Result any](t *testing.T, fileName string, evaluate f
 	if err != nil {
 		t.Fatal(err)
 	}
-	checkFile(t, text, evaluate)
+	checkFile(t, text, evaluate, false)
 }
 
 func getPath(fileName string) string { return filepath.Join("..", "vectors", fileName) }
 
-func checkFile[Input, Result any](t *testing.T, text []byte, evaluate func(*File[Input, Result], Input) (Result, error)) {
+// checkFile runs every case of text. If isSampled, -short runs only a sample of them.
+func checkFile[Input, Result any](t *testing.T, text []byte, evaluate func(*File[Input, Result], Input) (Result, error), isSampled bool) {
 	var file File[Input, Result]
 	err := json.Unmarshal(text, &file)
 	if err == nil {
@@ -103,6 +105,9 @@ func checkFile[Input, Result any](t *testing.T, text []byte, evaluate func(*File
 	}
 	for _, testCase := range file.Cases {
 		t.Run(testCase.Name, func(t *testing.T) {
+			if isSampled {
+				sample.SkipUnlessSelected(t)
+			}
 			actual, err := evaluate(&file, testCase.Input)
 			if !reflect.DeepEqual(actual, testCase.Expected) {
 				t.Errorf("result %+v (error %v), expected %+v", actual, err, testCase.Expected)
