@@ -12,10 +12,16 @@ CLUSTER_PACKAGES = $(patsubst $(shell go list -m)/%,./%,$(shell go list -f \
 # No test of these packages depends on real time, so they may run at any priority. The slowest come first.
 SIMULATION_PACKAGES := ./internal/testing/simulation ./internal/testing/simulator
 COMPUTE_PACKAGES := ./verify ./internal/crypto/... ./internal/format1/... ./internal/machine/... ./internal/roundrecord ./protocol
+PORTABLE_PACKAGES = $(shell go list ./internal/crypto/... ./internal/format1/... ./internal/roundrecord ./protocol ./verify)
 OTHER_PACKAGES = $(shell go list $(CLUSTER_PACKAGES) $(SIMULATION_PACKAGES) $(COMPUTE_PACKAGES))
 SERVICE_PACKAGES = $(filter-out $(OTHER_PACKAGES),$(shell go list ./...))
 # Tests with timeouts get about three cores for each running package.
 SERVICE_PARALLELISM := $(shell echo $$(( ($$(nproc 2>/dev/null || echo 1) + 2) / 3 )))
+
+# These files of the TypeScript tests take the longest. The vectors need no real time.
+SLOW_TYPESCRIPT_TESTS := explorer payout-crash rotation-cluster token-wallets verify-cluster verify-parity
+TYPESCRIPT_TESTS := $(patsubst $(SDK)/test/%.test.js,%,$(wildcard $(SDK)/test/*.test.js))
+TIMED_TYPESCRIPT_TESTS = $(filter-out $(SLOW_TYPESCRIPT_TESTS) verify-vectors,$(TYPESCRIPT_TESTS)) $(call select_sample,$(SLOW_TYPESCRIPT_TESTS))
 
 # The timeout is part of the key of Go's test cache, so every command uses the same one.
 TEST_FLAGS := -timeout 120m
@@ -32,12 +38,15 @@ QUICK_RACE_SUBSET_PACKAGES := ./internal/crypto/shuffle ./internal/crypto/elgama
 
 # SHARD=INDEX/COUNT runs a part of test-services, test-clusters, test-simulation or test-race-services.
 SHARD := 1/1
-# SAMPLE=-short runs a seeded sample of the clusters in internal/testing, and of the simulation.
+# SAMPLE=-short runs a sample of the slow tests, which PETREL_SAMPLE_SEED selects, and of the simulation.
 SAMPLE :=
+PETREL_SAMPLE_SEED ?= 1
+select_sample = $(if $(SAMPLE),$(shell printf '%s\n' $(1) | scripts/select-shard $$(( ($(PETREL_SAMPLE_SEED) + 5) % 6 + 1 ))/6),$(1))
 # The most shards for each cluster package, with the slowest first. Any other package has one.
 CLUSTER_SHARDS := ./internal/testing/faulttest:8 ./internal/testing/byzantinetest:3 ./internal/testing/opstest:4 ./internal/testing/workertest:3 ./cmd/petrel
 SHARDED_PACKAGES := $(foreach entry,$(CLUSTER_SHARDS),$(firstword $(subst :, ,$(entry))))
-CLUSTER_SUITES = $(addprefix test-clusters$(COMMA)CLUSTER_PACKAGES=,$(CLUSTER_SHARDS) $(filter-out $(SHARDED_PACKAGES),$(CLUSTER_PACKAGES)))
+name_cluster_suites = $(addprefix test-clusters$(COMMA)CLUSTER_PACKAGES=,$(1))
+TIMED_SUITES = $(call name_cluster_suites,$(CLUSTER_SHARDS)) test-services:2 $(call name_cluster_suites,$(filter-out $(SHARDED_PACKAGES),$(CLUSTER_PACKAGES)))
 SIMULATION_SUITES = $(SIMULATION_PACKAGES:%=--idle test-simulation,SIMULATION_PACKAGES=%:4)
 COMMA := ,
 TEST_SHARD = $(VECTOR_ENV) scripts/test-shard $(SHARD) $(package) $(TEST_FLAGS)
@@ -46,7 +55,8 @@ select_shard = $$(printf '%s\n' $(1) | scripts/select-shard $(SHARD))
 needs = $(if $(IS_PREPARED),,$(1))
 
 .PHONY: build build-typescript demo explorer release clean lint lint-go lint-typescript compile-tests
-.PHONY: test test-all test-simulation test-compute test-services test-clusters test-toolchains test-typescript
+.PHONY: test test-all test-simulation test-compute test-portable test-services test-clusters test-toolchains
+.PHONY: test-typescript test-typescript-vectors test-typescript-timed
 .PHONY: test-race test-race-compute test-race-timed test-race-serial test-race-quick test-race-services test-race-subset
 
 build:
@@ -64,20 +74,22 @@ test:
 # MORE_SUITES holds further arguments of tools/runsuites.
 test-all:
 	$(MAKE) --jobs 3 compile-tests build build-typescript
-	$(VECTOR_ENV) go run ./tools/runsuites $(SIMULATION_SUITES) --idle test-compute --exclusive test-typescript \
-	  $(MORE_SUITES) $(CLUSTER_SUITES) test-services:2
+	$(VECTOR_ENV) go run ./tools/runsuites $(SIMULATION_SUITES) --idle test-compute --idle test-portable --idle test-typescript-vectors \
+	  --exclusive test-typescript-timed $(MORE_SUITES) $(TIMED_SUITES)
 
 compile-tests:
 	$(VECTOR_ENV) $(COMPILE_TESTS) ./...
 
 test-services: $(call needs,compile-tests)
-	$(VECTOR_ENV) go test $(TEST_FLAGS) -p $(SERVICE_PARALLELISM) $(call select_shard,$(SERVICE_PACKAGES))
+	$(VECTOR_ENV) go test $(TEST_FLAGS) $(SAMPLE) -p $(SERVICE_PARALLELISM) $(call select_shard,$(SERVICE_PACKAGES))
 
 # The tests of field and group rerun themselves with every kernel that the CPU supports.
-# The second command tests the build that has only the portable kernel.
 test-compute:
-	$(VECTOR_ENV) go test $(TEST_FLAGS) $(COMPUTE_PACKAGES)
-	CGO_ENABLED=0 GOEXPERIMENT= go test $(TEST_FLAGS) ./verify ./internal/crypto/... ./internal/format1/... ./internal/roundrecord ./protocol
+	$(VECTOR_ENV) go test $(TEST_FLAGS) $(SAMPLE) $(COMPUTE_PACKAGES)
+
+# This build has only the portable kernel.
+test-portable:
+	CGO_ENABLED=0 GOEXPERIMENT= go test $(TEST_FLAGS) $(SAMPLE) $(call select_sample,$(PORTABLE_PACKAGES))
 
 # The live heap of the simulation is small, so the default GOGC would collect constantly.
 test-simulation:
@@ -85,7 +97,7 @@ test-simulation:
 
 # The test cache does not track the sources of the programs that these tests build.
 test-clusters: $(call needs,compile-tests)
-	$(foreach package,$(CLUSTER_PACKAGES),$(TEST_SHARD) -count 1 $(if $(filter ./internal/testing/%,$(package)),$(SAMPLE)) &&) true
+	$(foreach package,$(CLUSTER_PACKAGES),$(TEST_SHARD) -count 1 $(SAMPLE) &&) true
 
 test-race:
 	$(RACE_ENV) $(COMPILE_TESTS) -race ./...
@@ -117,8 +129,13 @@ test-race-subset:
 test-toolchains:
 	for toolchain in $(KERNEL_TOOLCHAINS); do GOTOOLCHAIN=$$toolchain $(VECTOR_ENV) go test $(TEST_FLAGS) ./internal/crypto/... || exit; done
 
-test-typescript: $(call needs,build build-typescript)
-	cd $(SDK) && $(VECTOR_ENV) node --test test/*.test.js
+test-typescript: test-typescript-vectors test-typescript-timed
+
+test-typescript-vectors: $(call needs,build-typescript)
+	cd $(SDK) && node --test test/verify-vectors.test.js
+
+test-typescript-timed: $(call needs,build build-typescript)
+	cd $(SDK) && $(VECTOR_ENV) node --test $(TIMED_TYPESCRIPT_TESTS:%=test/%.test.js)
 
 lint: lint-go lint-typescript
 
