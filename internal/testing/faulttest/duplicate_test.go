@@ -1,6 +1,7 @@
 package faulttest
 
 import (
+	"fmt"
 	"os/exec"
 	"path/filepath"
 	"strings"
@@ -13,35 +14,45 @@ import (
 	"petrel.example/petrel/internal/tool/localcluster"
 )
 
+// copyOperatorDirectory returns a copy of the directory of operator that listens on other ports.
+func (c *Cluster) copyOperatorDirectory(operator int) string {
+	copied := filepath.Join(c.T.TempDir(), "copy")
+	c.RequireSuccess(exec.Command("cp", "-Rp", c.GetOperatorDirectory(operator), copied).Run())
+	c.EditConfig(copied, func(config *operatordir.Config) {
+		config.APIListen, config.PeerListen, config.AdminListen = "127.0.0.1:0", "127.0.0.1:0", "127.0.0.1:0"
+	})
+	return copied
+}
+
+// expectRefusedDuplicate requires "petrel operator run" with flags to exit with expected.
+func (c *Cluster) expectRefusedDuplicate(expected error, flags ...string) {
+	c.T.Helper()
+	command := exec.Command(clustertest.GetExecutable(c.T), append([]string{"operator", "run"}, flags...)...)
+	process, err := localcluster.StartProcess(command, filepath.Join(c.T.TempDir(), "duplicate.log"))
+	c.RequireSuccess(err)
+	c.T.Cleanup(process.Kill)
+	if err := process.Wait(c.NewContext()); err == nil || !strings.Contains(err.Error(), expected.Error()) {
+		c.T.Errorf("the duplicate with %v ended with %v, expected %q", flags, err, expected)
+	}
+}
+
+func (c *Cluster) expectDuplicateMetric(operator int) {
+	c.T.Helper()
+	if c.readMetrics(1)[fmt.Sprintf(`petrel_peer_twin_refusals_total{peer="operator-%d"}`, operator)] == 0 {
+		c.T.Error("the metrics of operator 1 count no refusal of a duplicate")
+	}
+}
+
 func TestDuplicateInstancesAreRefused(t *testing.T) {
 	const original = 3
 	c := newParallelCluster(t)
 	defer c.checkFailureMargin()
-	copied := filepath.Join(t.TempDir(), "copy")
-	c.RequireSuccess(exec.Command("cp", "-Rp", c.GetOperatorDirectory(original), copied).Run())
-	c.EditConfig(copied, func(config *operatordir.Config) {
-		config.APIListen, config.PeerListen, config.AdminListen = "127.0.0.1:0", "127.0.0.1:0", "127.0.0.1:0"
-	})
+	copied := c.copyOperatorDirectory(original)
 	load := c.startUnderLoad()
-	for _, duplicate := range []struct {
-		flags    []string
-		expected error
-	}{
-		{[]string{"--dir", c.GetOperatorDirectory(original)}, store.ErrLocked},
-		{[]string{"--dir", copied}, transport.ErrDuplicateInstance},
-		{[]string{"--dir", copied, "--trust-data"}, transport.ErrDuplicateInstance},
-	} {
-		command := exec.Command(clustertest.GetExecutable(t), append([]string{"operator", "run"}, duplicate.flags...)...)
-		process, err := localcluster.StartProcess(command, filepath.Join(t.TempDir(), "duplicate.log"))
-		c.RequireSuccess(err)
-		t.Cleanup(process.Kill)
-		if err := process.Wait(c.NewContext()); err == nil || !strings.Contains(err.Error(), duplicate.expected.Error()) {
-			t.Errorf("the duplicate with %v ended with %v, expected %q", duplicate.flags, err, duplicate.expected)
-		}
-	}
-	if c.readMetrics(1)[`petrel_peer_twin_refusals_total{peer="operator-3"}`] == 0 {
-		t.Error("the metrics of operator 1 count no refusal of a duplicate")
-	}
+	c.expectRefusedDuplicate(store.ErrLocked, "--dir", c.GetOperatorDirectory(original))
+	c.expectRefusedDuplicate(transport.ErrDuplicateInstance, "--dir", copied)
+	c.expectRefusedDuplicate(transport.ErrDuplicateInstance, "--dir", copied, "--trust-data")
+	c.expectDuplicateMetric(original)
 	c.waitForFullCascade()
 	load.Finish()
 	c.checkNoLoss(original)
