@@ -34,18 +34,18 @@ func For(ctx context.Context, taskCount int, run func(worker, index int) error) 
 		workers     sync.WaitGroup
 	)
 	niceness, _ := ctx.Value(nicenessKey{}).(int)
-	getWorkerLimit, _ := ctx.Value(workerLimitKey{}).(func() int)
 	if busyCount, isSet := ctx.Value(busyCountKey{}).(*atomic.Int64); isSet {
 		run = countRunningCalls(run, busyCount)
 	}
 	firstWorkerEnded := make(chan struct{})
+	limiter := newWorkerLimiter(ctx, CountWorkers(taskCount), firstWorkerEnded)
 	runWorker := func(worker int) {
 		if worker == 0 {
 			defer close(firstWorkerEnded)
 		}
 		for {
-			if worker > 0 && getWorkerLimit != nil {
-				waitForWorkerLimit(worker, getWorkerLimit, firstWorkerEnded)
+			if worker > 0 && limiter != nil && int(nextIndex.Load()) < taskCount {
+				limiter.waitForLimit(worker)
 			}
 			if niceness >= BackgroundNiceness && int(nextIndex.Load()) < taskCount {
 				waitWhileServing(worker, firstWorkerEnded)

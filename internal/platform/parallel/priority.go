@@ -4,7 +4,6 @@ import (
 	"context"
 	"runtime"
 	"sync/atomic"
-	"time"
 )
 
 // processorMultiplier leaves idle processors while three loops run at once.
@@ -29,28 +28,6 @@ type nicenessKey struct{}
 // positive nice value. It lowers their priority only on Linux.
 func WithNiceness(ctx context.Context, niceness int) context.Context {
 	return context.WithValue(ctx, nicenessKey{}, niceness)
-}
-
-type workerLimitKey struct{}
-
-// WithWorkerLimit returns a context whose loops use at most getLimit() workers, and
-// at least one. A loop calls getLimit between tasks, and while a worker is paused.
-func WithWorkerLimit(ctx context.Context, getLimit func() int) context.Context {
-	return context.WithValue(ctx, workerLimitKey{}, getLimit)
-}
-
-// workerLimitInterval is the time between two calls of getLimit by a paused worker.
-const workerLimitInterval = 5 * time.Millisecond
-
-// waitForWorkerLimit returns once worker is below the limit. No task is left after firstWorkerEnded.
-func waitForWorkerLimit(worker int, getLimit func() int, firstWorkerEnded <-chan struct{}) {
-	for worker >= getLimit() {
-		select {
-		case <-time.After(workerLimitInterval):
-		case <-firstWorkerEnded:
-			return
-		}
-	}
 }
 
 type busyCountKey struct{}
