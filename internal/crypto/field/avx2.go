@@ -33,6 +33,11 @@ const maxFloatLimb = 0.5 + 256.0/(1<<limbBits)
 // are the limbs of the unreduced product. Multiples of u are exact up to 4, and
 // |t[k]| <= n[k]/2 + n[k-1]/4+ <= 3.5+ for columns of n[k] products.
 //
+// Where one h serves all of column k-1, it is H[k-1] + 3, and subtracting the 3 takes no
+// operation: the first remainder of column k uses 3 - 3u in place of h = 3, and so is lower
+// by 3u. That is exact for a sum of two remainders, whose absolute value is at most 4u.
+// The column's other remainders are added to t[k] separately.
+//
 // The reduced sum s[i] = t[i] + 19*t[i+5] can exceed 4, so it is evaluated, with
 // an error of at most 2^-48, only to choose c[i]. Its remainder is
 //
@@ -61,6 +66,7 @@ var avx2Constants = newAVX2Constants()
 type avx2ConstantTable struct {
 	three, minusThree, nineteen, minusNineteen float64x4
 	radix, unit, nineteenUnits, two            float64x4
+	threeMinusThreeUnits                       float64x4
 	limbMask, integerNineteen, signBit         uint64x4
 	// Subtracting modulusBias[i] from the bits of limb[i] + 3 gives limb[i]/u plus limb i of p.
 	modulusBias [limbCount]uint64x4
@@ -72,6 +78,7 @@ func newAVX2Constants() *avx2ConstantTable {
 	k := new(avx2ConstantTable)
 	fillVector(&k.three, 3.0)
 	fillVector(&k.minusThree, -3.0)
+	fillVector(&k.threeMinusThreeUnits, 3-3.0/(1<<limbBits))
 	fillVector(&k.nineteen, 19.0)
 	fillVector(&k.minusNineteen, -19.0)
 	fillVector(&k.radix, float64(1<<limbBits))

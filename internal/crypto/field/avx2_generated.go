@@ -37,93 +37,6 @@ func multiplyHalfAVX2(z, a, b *halfLimbs) {
 	low4 = low4.Add(b0Column4.MulAdd(a[8], previous.Sub(h)))
 	high4 := h.Add(chain4)
 
-	// Column 8.
-	h = three
-	b4Column8 := b[8]
-	previous, h = h, b4Column8.MulAdd(a[8], h)
-	low8 := b4Column8.MulAdd(a[8], previous.Sub(h))
-	high8 := h.Sub(three)
-	t9 := high8
-
-	// Column 3.
-	h = three
-	b3Column3 := b[6]
-	previous, h = h, b3Column3.MulAdd(a[0], h)
-	low3 := b3Column3.MulAdd(a[0], previous.Sub(h))
-	b2Column3 := b[4]
-	previous, h = h, b2Column3.MulAdd(a[2], h)
-	low3 = low3.Add(b2Column3.MulAdd(a[2], previous.Sub(h)))
-	b1Column3 := b[2]
-	previous, h = h, b1Column3.MulAdd(a[4], h)
-	low3 = low3.Add(b1Column3.MulAdd(a[4], previous.Sub(h)))
-	chain3 := h
-	h = k.minusThree
-	b0Column3 := b[0]
-	previous, h = h, b0Column3.MulAdd(a[6], h)
-	low3 = low3.Add(b0Column3.MulAdd(a[6], previous.Sub(h)))
-	high3 := h.Add(chain3)
-	radix := k.radix
-	t4 := low4.MulAdd(radix, high3)
-	integerPart := roundToInteger(t4)
-	t4 = t4.Sub(integerPart)
-	c4 := roundToInteger(k.nineteen.MulAdd(t9, t4))
-	r4 := t4.Sub(t9.MulAdd(k.minusNineteen, c4))
-	c4 = c4.Add(integerPart)
-
-	// Column 7.
-	h = three
-	b4Column7 := b[8]
-	previous, h = h, b4Column7.MulAdd(a[6], h)
-	low7 := b4Column7.MulAdd(a[6], previous.Sub(h))
-	b3Column7 := b[6]
-	previous, h = h, b3Column7.MulAdd(a[8], h)
-	low7 = low7.Add(b3Column7.MulAdd(a[8], previous.Sub(h)))
-	high7 := h.Sub(three)
-	t8 := low8.MulAdd(radix, high7)
-
-	// Column 2.
-	h = three
-	b2Column2 := b[4]
-	previous, h = h, b2Column2.MulAdd(a[0], h)
-	low2 := b2Column2.MulAdd(a[0], previous.Sub(h))
-	b1Column2 := b[2]
-	previous, h = h, b1Column2.MulAdd(a[2], h)
-	low2 = low2.Add(b1Column2.MulAdd(a[2], previous.Sub(h)))
-	b0Column2 := b[0]
-	previous, h = h, b0Column2.MulAdd(a[4], h)
-	low2 = low2.Add(b0Column2.MulAdd(a[4], previous.Sub(h)))
-	high2 := h.Sub(three)
-	t3 := low3.MulAdd(radix, high2)
-	c3 := roundToInteger(k.nineteen.MulAdd(t8, t3))
-	r3 := t3.Sub(t8.MulAdd(k.minusNineteen, c3))
-
-	// Column 6.
-	h = three
-	b4Column6 := b[8]
-	previous, h = h, b4Column6.MulAdd(a[4], h)
-	low6 := b4Column6.MulAdd(a[4], previous.Sub(h))
-	b3Column6 := b[6]
-	previous, h = h, b3Column6.MulAdd(a[6], h)
-	low6 = low6.Add(b3Column6.MulAdd(a[6], previous.Sub(h)))
-	b2Column6 := b[4]
-	previous, h = h, b2Column6.MulAdd(a[8], h)
-	low6 = low6.Add(b2Column6.MulAdd(a[8], previous.Sub(h)))
-	high6 := h.Sub(three)
-	t7 := low7.MulAdd(radix, high6)
-
-	// Column 1.
-	h = three
-	b1Column1 := b[2]
-	previous, h = h, b1Column1.MulAdd(a[0], h)
-	low1 := b1Column1.MulAdd(a[0], previous.Sub(h))
-	b0Column1 := b[0]
-	previous, h = h, b0Column1.MulAdd(a[2], h)
-	low1 = low1.Add(b0Column1.MulAdd(a[2], previous.Sub(h)))
-	high1 := h.Sub(three)
-	t2 := low2.MulAdd(radix, high1)
-	c2 := roundToInteger(k.nineteen.MulAdd(t7, t2))
-	r2 := t2.Sub(t7.MulAdd(k.minusNineteen, c2))
-
 	// Column 5.
 	h = three
 	b4Column5 := b[8]
@@ -141,15 +54,105 @@ func multiplyHalfAVX2(z, a, b *halfLimbs) {
 	previous, h = h, b1Column5.MulAdd(a[8], h)
 	low5 = low5.Add(b1Column5.MulAdd(a[8], previous.Sub(h)))
 	high5 := h.Add(chain5)
-	t6 := low6.MulAdd(radix, high5)
+	radix := k.radix
 	t5 := low5.MulAdd(radix, high4)
+
+	// Column 6.
+	h = three
+	b4Column6 := b[8]
+	previous, h = h, b4Column6.MulAdd(a[4], h)
+	low6 := b4Column6.MulAdd(a[4], previous.Sub(h))
+	b3Column6 := b[6]
+	previous, h = h, b3Column6.MulAdd(a[6], h)
+	low6 = low6.Add(b3Column6.MulAdd(a[6], previous.Sub(h)))
+	b2Column6 := b[4]
+	previous, h = h, b2Column6.MulAdd(a[8], h)
+	low6 = low6.Add(b2Column6.MulAdd(a[8], previous.Sub(h)))
+	high6 := h
+	t6 := low6.MulAdd(radix, high5)
+
+	// Column 7.
+	h = three
+	b4Column7 := b[8]
+	threeMinusThreeUnits := k.threeMinusThreeUnits
+	previous, h = threeMinusThreeUnits, b4Column7.MulAdd(a[6], h)
+	low7 := b4Column7.MulAdd(a[6], previous.Sub(h))
+	b3Column7 := b[6]
+	previous, h = h, b3Column7.MulAdd(a[8], h)
+	low7 = low7.Add(b3Column7.MulAdd(a[8], previous.Sub(h)))
+	high7 := h
+	t7 := low7.MulAdd(radix, high6)
+
+	// Column 8.
+	h = three
+	b4Column8 := b[8]
+	previous, h = threeMinusThreeUnits, b4Column8.MulAdd(a[8], h)
+	low8 := b4Column8.MulAdd(a[8], previous.Sub(h))
+	high8 := h.Sub(three)
+	t9 := high8
+	t8 := low8.MulAdd(radix, high7)
+
+	// Column 3.
+	h = three
+	b3Column3 := b[6]
+	previous, h = threeMinusThreeUnits, b3Column3.MulAdd(a[0], h)
+	low3 := b3Column3.MulAdd(a[0], previous.Sub(h))
+	b2Column3 := b[4]
+	previous, h = h, b2Column3.MulAdd(a[2], h)
+	low3 = low3.Add(b2Column3.MulAdd(a[2], previous.Sub(h)))
+	b1Column3 := b[2]
+	previous, h = h, b1Column3.MulAdd(a[4], h)
+	rest3 := b1Column3.MulAdd(a[4], previous.Sub(h))
+	chain3 := h
+	h = k.minusThree
+	b0Column3 := b[0]
+	previous, h = h, b0Column3.MulAdd(a[6], h)
+	rest3 = rest3.Add(b0Column3.MulAdd(a[6], previous.Sub(h)))
+	high3 := h.Add(chain3)
+	t4 := low4.MulAdd(radix, high3)
+	integerPart := roundToInteger(t4)
+	t4 = t4.Sub(integerPart)
+	c4 := roundToInteger(k.nineteen.MulAdd(t9, t4))
+	r4 := t4.Sub(t9.MulAdd(k.minusNineteen, c4))
+	c4 = c4.Add(integerPart)
+
+	// Column 2.
+	h = three
+	b2Column2 := b[4]
+	previous, h = threeMinusThreeUnits, b2Column2.MulAdd(a[0], h)
+	low2 := b2Column2.MulAdd(a[0], previous.Sub(h))
+	b1Column2 := b[2]
+	previous, h = h, b1Column2.MulAdd(a[2], h)
+	low2 = low2.Add(b1Column2.MulAdd(a[2], previous.Sub(h)))
+	b0Column2 := b[0]
+	previous, h = h, b0Column2.MulAdd(a[4], h)
+	rest2 := b0Column2.MulAdd(a[4], previous.Sub(h))
+	high2 := h
+	t3 := low3.MulAdd(radix, high2)
+	t3 = rest3.MulAdd(radix, t3)
+	c3 := roundToInteger(k.nineteen.MulAdd(t8, t3))
+	r3 := t3.Sub(t8.MulAdd(k.minusNineteen, c3))
+
+	// Column 1.
+	h = three
+	b1Column1 := b[2]
+	previous, h = threeMinusThreeUnits, b1Column1.MulAdd(a[0], h)
+	low1 := b1Column1.MulAdd(a[0], previous.Sub(h))
+	b0Column1 := b[0]
+	previous, h = h, b0Column1.MulAdd(a[2], h)
+	low1 = low1.Add(b0Column1.MulAdd(a[2], previous.Sub(h)))
+	high1 := h
+	t2 := low2.MulAdd(radix, high1)
+	t2 = rest2.MulAdd(radix, t2)
+	c2 := roundToInteger(k.nineteen.MulAdd(t7, t2))
+	r2 := t2.Sub(t7.MulAdd(k.minusNineteen, c2))
 
 	// Column 0.
 	h = three
 	b0Column0 := b[0]
 	previous, h = h, b0Column0.MulAdd(a[0], h)
 	low0 := b0Column0.MulAdd(a[0], previous.Sub(h))
-	high0 := h.Sub(three)
+	high0 := h
 	t1 := low1.MulAdd(radix, high0)
 	c1 := roundToInteger(k.nineteen.MulAdd(t6, t1))
 	r1 := t1.Sub(t6.MulAdd(k.minusNineteen, c1))
@@ -174,66 +177,42 @@ func squareHalfAVX2(z, a *halfLimbs) {
 	var h, previous float64x4
 	three := k.three
 
-	// Column 8.
-	h = three
-	a4 := a[8]
-	previous, h = h, a4.MulAdd(a4, h)
-	low8 := a4.MulAdd(a4, previous.Sub(h))
-	high8 := h.Sub(three)
-	t9 := high8
-
-	// Column 7.
-	h = three
-	a3 := a[6]
-	doubled3 := a3.Add(a3)
-	previous, h = h, a4.MulAdd(doubled3, h)
-	low7 := a4.MulAdd(doubled3, previous.Sub(h))
-	high7 := h.Sub(three)
-	radix := k.radix
-	t8 := low8.MulAdd(radix, high7)
-
-	// Column 6.
-	h = three
-	a2 := a[4]
-	doubled2 := a2.Add(a2)
-	previous, h = h, a4.MulAdd(doubled2, h)
-	low6 := a4.MulAdd(doubled2, previous.Sub(h))
-	previous, h = h, a3.MulAdd(a3, h)
-	low6 = low6.Add(a3.MulAdd(a3, previous.Sub(h)))
-	high6 := h.Sub(three)
-	t7 := low7.MulAdd(radix, high6)
-
-	// Column 5.
-	h = three
-	a1 := a[2]
-	doubled1 := a1.Add(a1)
-	previous, h = h, a4.MulAdd(doubled1, h)
-	low5 := a4.MulAdd(doubled1, previous.Sub(h))
-	chain5 := h
-	h = k.minusThree
-	previous, h = h, a3.MulAdd(doubled2, h)
-	low5 = low5.Add(a3.MulAdd(doubled2, previous.Sub(h)))
-	high5 := h.Add(chain5)
-	t6 := low6.MulAdd(radix, high5)
-
 	// Column 4.
 	h = three
 	a0 := a[0]
+	a4 := a[8]
 	doubled0 := a0.Add(a0)
 	previous, h = h, a4.MulAdd(doubled0, h)
 	low4 := a4.MulAdd(doubled0, previous.Sub(h))
 	chain4 := h
 	h = k.minusThree
+	a1 := a[2]
+	a3 := a[6]
+	doubled1 := a1.Add(a1)
 	previous, h = h, a3.MulAdd(doubled1, h)
 	low4 = low4.Add(a3.MulAdd(doubled1, previous.Sub(h)))
+	a2 := a[4]
 	previous, h = h, a2.MulAdd(a2, h)
 	low4 = low4.Add(a2.MulAdd(a2, previous.Sub(h)))
 	high4 := h.Add(chain4)
+
+	// Column 5.
+	h = three
+	previous, h = h, a4.MulAdd(doubled1, h)
+	low5 := a4.MulAdd(doubled1, previous.Sub(h))
+	chain5 := h
+	h = k.minusThree
+	doubled2 := a2.Add(a2)
+	previous, h = h, a3.MulAdd(doubled2, h)
+	low5 = low5.Add(a3.MulAdd(doubled2, previous.Sub(h)))
+	high5 := h.Add(chain5)
+	radix := k.radix
 	t5 := low5.MulAdd(radix, high4)
 
 	// Column 3.
 	h = three
-	previous, h = h, a3.MulAdd(doubled0, h)
+	threeMinusThreeUnits := k.threeMinusThreeUnits
+	previous, h = threeMinusThreeUnits, a3.MulAdd(doubled0, h)
 	low3 := a3.MulAdd(doubled0, previous.Sub(h))
 	chain3 := h
 	h = k.minusThree
@@ -241,34 +220,59 @@ func squareHalfAVX2(z, a *halfLimbs) {
 	low3 = low3.Add(a2.MulAdd(doubled1, previous.Sub(h)))
 	high3 := h.Add(chain3)
 	t4 := low4.MulAdd(radix, high3)
-	c4 := roundToInteger(k.nineteen.MulAdd(t9, t4))
-	r4 := t4.Sub(t9.MulAdd(k.minusNineteen, c4))
+
+	// Column 6.
+	h = three
+	previous, h = h, a4.MulAdd(doubled2, h)
+	low6 := a4.MulAdd(doubled2, previous.Sub(h))
+	previous, h = h, a3.MulAdd(a3, h)
+	low6 = low6.Add(a3.MulAdd(a3, previous.Sub(h)))
+	high6 := h
+	t6 := low6.MulAdd(radix, high5)
 
 	// Column 2.
 	h = three
-	previous, h = h, a2.MulAdd(doubled0, h)
+	previous, h = threeMinusThreeUnits, a2.MulAdd(doubled0, h)
 	low2 := a2.MulAdd(doubled0, previous.Sub(h))
 	previous, h = h, a1.MulAdd(a1, h)
 	low2 = low2.Add(a1.MulAdd(a1, previous.Sub(h)))
-	high2 := h.Sub(three)
+	high2 := h
 	t3 := low3.MulAdd(radix, high2)
-	c3 := roundToInteger(k.nineteen.MulAdd(t8, t3))
-	r3 := t3.Sub(t8.MulAdd(k.minusNineteen, c3))
+
+	// Column 7.
+	h = three
+	doubled3 := a3.Add(a3)
+	previous, h = threeMinusThreeUnits, a4.MulAdd(doubled3, h)
+	low7 := a4.MulAdd(doubled3, previous.Sub(h))
+	high7 := h
+	t7 := low7.MulAdd(radix, high6)
 
 	// Column 1.
 	h = three
-	previous, h = h, a1.MulAdd(doubled0, h)
+	previous, h = threeMinusThreeUnits, a1.MulAdd(doubled0, h)
 	low1 := a1.MulAdd(doubled0, previous.Sub(h))
-	high1 := h.Sub(three)
+	high1 := h
 	t2 := low2.MulAdd(radix, high1)
 	c2 := roundToInteger(k.nineteen.MulAdd(t7, t2))
 	r2 := t2.Sub(t7.MulAdd(k.minusNineteen, c2))
+
+	// Column 8.
+	h = three
+	previous, h = threeMinusThreeUnits, a4.MulAdd(a4, h)
+	low8 := a4.MulAdd(a4, previous.Sub(h))
+	high8 := h.Sub(three)
+	t9 := high8
+	c4 := roundToInteger(k.nineteen.MulAdd(t9, t4))
+	r4 := t4.Sub(t9.MulAdd(k.minusNineteen, c4))
+	t8 := low8.MulAdd(radix, high7)
+	c3 := roundToInteger(k.nineteen.MulAdd(t8, t3))
+	r3 := t3.Sub(t8.MulAdd(k.minusNineteen, c3))
 
 	// Column 0.
 	h = three
 	previous, h = h, a0.MulAdd(a0, h)
 	low0 := a0.MulAdd(a0, previous.Sub(h))
-	high0 := h.Sub(three)
+	high0 := h
 	t1 := low1.MulAdd(radix, high0)
 	c1 := roundToInteger(k.nineteen.MulAdd(t6, t1))
 	r1 := t1.Sub(t6.MulAdd(k.minusNineteen, c1))

@@ -9,6 +9,9 @@ import (
 // maxChainWeight is the number of limb products that one accumulator can take.
 const maxChainWeight = 3
 
+// maxOffsetTermCount is the number of remainders whose sum stays exact with an offset of 3 units.
+const maxOffsetTermCount = 2
+
 // halfCount is the number of vectors in one limb of an element.
 const halfCount = 2
 
@@ -42,10 +45,17 @@ func (g *generator) loadHalfLimb(index int) string {
 	return g.defineOnce(fmt.Sprint("a", index), "a[%d]", 2*index)
 }
 
-// emitColumn defines high<column> and low<column>, which are H and L of the column.
+// hasOneChain reports whether one accumulator takes all products of column.
+func hasOneChain(column int) bool {
+	return column >= 0 && len(listColumnTerms(column, false)) <= maxChainWeight
+}
+
+// emitColumn defines high<column> and low<column>, which are H and L of the column. A high part from
+// one chain keeps its offset of 3, and the next column's low part cancels that. Its remainders after
+// the first maxOffsetTermCount are then summed in rest<column>.
 func (g *generator) emitColumn(column int, isSquare bool) {
 	g.emitLine("\n// Column %d.\nh = three", column)
-	weight, high := 0, "h.Sub(three)"
+	weight, high, isOffset := 0, "h", hasOneChain(column-1)
 	for i, t := range listColumnTerms(column, isSquare) {
 		if weight += t.factor; weight > maxChainWeight {
 			weight, high = t.factor, "h.Add("+g.defineOnce(fmt.Sprint("chain", column), "h")+")"
@@ -60,12 +70,21 @@ func (g *generator) emitColumn(column int, isSquare bool) {
 		if t.factor == 2 {
 			left = g.defineOnce(fmt.Sprint("doubled", t.left), "%s.Add(%[1]s)", left)
 		}
-		g.emitLine("previous, h = h, %s.MulAdd(%s, h)", right, left)
-		if remainder := fmt.Sprintf("%s.MulAdd(%s, previous.Sub(h))", right, left); i == 0 {
-			g.emitLine("low%d := %s", column, remainder)
-		} else {
-			g.emitLine("low%d = low%[1]d.Add(%s)", column, remainder)
+		previous, sum := "h", fmt.Sprint("low", column)
+		if isOffset && i == 0 {
+			previous = g.loadConstant("threeMinusThreeUnits")
+		} else if isOffset && i >= maxOffsetTermCount {
+			sum = fmt.Sprint("rest", column)
 		}
+		g.emitLine("previous, h = %s, %s.MulAdd(%s, h)", previous, right, left)
+		if remainder := fmt.Sprintf("%s.MulAdd(%s, previous.Sub(h))", right, left); g.isDefined[sum] {
+			g.emitLine("%s = %[1]s.Add(%s)", sum, remainder)
+		} else {
+			g.defineOnce(sum, "%s", remainder)
+		}
+	}
+	if column == 2*limbCount-2 {
+		high = "h.Sub(three)" // No column follows.
 	}
 	g.emitLine("high%d := %s", column, high)
 }
@@ -100,18 +119,21 @@ func (g *generator) emitUnreducedLimb(i int, isSquare bool) {
 		g.defineOnce(name, "high%d", i-1)
 	default:
 		g.defineOnce(name, "low%d.MulAdd(%s, high%d)", i, g.loadConstant("radix"), i-1)
+		if g.isDefined[fmt.Sprint("rest", i)] {
+			g.emitLine("%s = rest%d.MulAdd(radix, %[1]s)", name, i)
+		}
 	}
 	if g.isDefined[fmt.Sprint("t", (i+limbCount)%(2*limbCount))] {
 		g.emitReduction(i%limbCount, isSquare)
 	}
 }
 
-// emitAVX2Product emits the columns in the order that measured fastest. In a multiplication,
-// that pairs the columns that are reduced together, so fewer values are spilled.
+// emitAVX2Product emits the columns in the order that measured fastest on Zen 3. Other orders take
+// up to a third longer, so measure again after any change of the operations (journal/kernel-avx2.md).
 func (g *generator) emitAVX2Product(isSquare bool) {
-	columns := []int{4, 8, 3, 7, 2, 6, 1, 5, 0}
+	columns := []int{4, 5, 6, 7, 8, 3, 2, 1, 0}
 	if isSquare {
-		columns = []int{8, 7, 6, 5, 4, 3, 2, 1, 0}
+		columns = []int{4, 5, 3, 6, 2, 7, 1, 8, 0}
 	}
 	g.emitLine("var h, previous float64x4")
 	g.loadConstant("three")
