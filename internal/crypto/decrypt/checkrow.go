@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"sync"
 
 	"petrel.example/petrel/internal/crypto/batch"
 	"petrel.example/petrel/internal/crypto/elgamal"
@@ -14,6 +13,7 @@ import (
 	"petrel.example/petrel/internal/crypto/group"
 	"petrel.example/petrel/internal/crypto/msm"
 	"petrel.example/petrel/internal/crypto/partition"
+	"petrel.example/petrel/internal/platform/parallel"
 )
 
 // CheckShareSize is the size in bytes of the share of a check row: a segment of one row.
@@ -22,7 +22,7 @@ const CheckShareSize = shareRowSize + proofSize
 // ErrWrongPlaintexts says that a plaintext file is not the decryption of its slice.
 var ErrWrongPlaintexts = errors.New("the plaintexts are not the decryption of the slice")
 
-var plaintextMatrices = sync.Pool{New: func() any { return new(group.Matrix) }}
+var plaintextMatrices = parallel.Pool{New: func() any { return new(group.Matrix) }}
 
 // CheckRow is the row Σ r_i (A_i, B_i1 - M_i1, ..., B_i9 - M_i9) of a slice and its
 // claimed plaintexts M. The weights r_i are hashed from both, so it decrypts to

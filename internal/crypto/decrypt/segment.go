@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"sync"
 
 	"petrel.example/petrel/internal/crypto/batch"
 	"petrel.example/petrel/internal/crypto/elgamal"
@@ -56,7 +55,7 @@ type segment struct {
 	result         group.Matrix
 }
 
-var segmentPool = sync.Pool{New: func() any { return new(segment) }}
+var segmentPool = parallel.Pool{New: func() any { return new(segment) }}
 
 // forEachSegment calls run for each segment on all cores, in ascending order of start.
 func (l *layout) forEachSegment(ctx context.Context, run func(*segment) error) error {
