@@ -168,6 +168,13 @@ groups:
         annotations:
           summary: Peer {{ $labels.peer }} is silent, poorly connected or not ready.
 
+      - alert: PetrelShufflesSkipped
+        # PetrelPeerSuspected covers a peer that is down.
+        expr: increase(petrel_skipped_shuffles_total[1h]) >= 5 unless last_over_time(petrel_peer_ready[3m]) == 0 unless last_over_time(petrel_peer_suspected[3m]) == 1
+        labels: {severity: warning}
+        annotations:
+          summary: Rounds keep leaving out the shuffle of operator {{ $labels.peer }}.
+
       - alert: PetrelWorkerInactive
         expr: last_over_time(petrel_inactive_workers[3m]) > 0
         for: 15m

@@ -12,7 +12,8 @@ A model that had read no code followed the README and the guides, from a fresh c
 | The replacement of operator 3, beside both pools | Five approvals, and the new roster published 17 rounds later. |
 | The example wallet in Go, with the first network file, after that change | It paid its token. |
 | `make release` | 6 min with cold caches. The archive's binary ran `demo --workers 2`. The image's binary ran in a `chroot` as its user. |
-| The npm packages in an empty project | npm kept the one verifier that fits. The package's example, `petrel-verify` across the roster change, and the TypeScript guide ran. |
+| The npm packages in an empty project | npm kept the one verifier that fits. The package's example and `petrel-verify` ran across the roster change. |
+| After the changes below, with only the packages of fa62f0ab: the ceremony, both pools, the roster change, and the TypeScript guide before and after it | The guide's wallet paid both withdrawals, and no pool reported itself as slow. |
 
 Not run: `make test`, systemd, `useradd`, HTTPS, nginx, a container engine, and the builds for macOS and arm64. `opstest` covers those of the manual's steps that need no engine.
 
@@ -20,7 +21,7 @@ Not run: `make test`, systemd, `useradd`, HTTPS, nginx, a container engine, and 
 
 | Stumble | Change |
 |---|---|
-| A mistyped `--peer-address` joins, and the worker is `active`. Each round then waited 4 s and left its operator out as `slow`. No log named the cause, and after a restart `status` showed nothing either. | Peers log `a peer's worker is unreachable`, once a minute for each operator. The guide has the symptom. A check in `worker join` was rejected: a worker behind NAT cannot dial itself, and it cannot see the others' firewalls. |
+| A mistyped `--peer-address` joins, and the worker is `active`. Each round then waited 4 s and left its operator out as `slow`. No log named the cause, and after a restart `status` showed nothing either. | Peers log `a peer's worker is unreachable`, once a minute for each operator, and the new alert `PetrelShufflesSkipped` fires at the operator itself too. The failure margin of `status` still counts it. A check in `worker join` was rejected: a worker behind NAT cannot dial itself, and it cannot see the others' firewalls. |
 | A healthy new pool reported itself as slow until its restart, in three of three pools. A self-test whose layout ended gave no result, so no later one started. | The [review of pools](reviews/release-pools.md) found and [fixed it](bugs/lost-worker-ends-self-tests.md) at the same time. |
 | `network inspect` did not show the key epoch, which the operators sign and cannot change. | It does. |
 | After the roster change, `status` still said that the amendment "applies if" a key is adopted. | It calls that amendment a proposal. |

@@ -171,3 +171,16 @@ tests:
         exp_alerts:
           - exp_labels: {instance: replaced, severity: warning}
             exp_annotations: {summary: The operator cannot copy or erase a key share.}
+
+  - interval: 2m
+    input_series:
+      - {series: 'petrel_skipped_shuffles_total{peer="unreachable-worker"}', values: 0+0.2x30}
+      - {series: 'petrel_skipped_shuffles_total{peer="restarted"}', values: 0x10 2x20}
+      - {series: 'petrel_skipped_shuffles_total{peer="down"}', values: 0+0.2x30}
+      - {series: 'petrel_peer_suspected{peer="down"}', values: 1x30}
+    alert_rule_test:
+      - alertname: PetrelShufflesSkipped
+        eval_time: 1h
+        exp_alerts:
+          - exp_labels: {peer: unreachable-worker, severity: warning}
+            exp_annotations: {summary: Rounds keep leaving out the shuffle of operator unreachable-worker.}
