@@ -107,7 +107,7 @@ func (s *Store) openFile(name Name, size int64, extents extent.Set, createStorag
 	return s.files[name]
 }
 
-// Detach takes the named file out of the store, and reports whether it was there. The caller then calls its Remove, or Retain.
+// Detach takes the named file out of the store, and reports whether it was there. The caller then calls its Remove.
 func (s *Store) Detach(name Name) bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -120,13 +120,6 @@ func (s *Store) Detach(name Name) bool {
 		}
 	}
 	return wasStored
-}
-
-// Retain adds a detached file under a name that no peer can guess. RemoveThrough deletes it with round.
-func (s *Store) Retain(round uint64, file *File) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.files[Name{round, rand.Text()}] = file
 }
 
 // RemoveThrough deletes the files of all rounds up to lastRound. Hard links to them stay valid.
