@@ -69,3 +69,49 @@ func (t *commitTag) setCommitCount(commitCount uint64) error {
 	t.commitCount = commitCount
 	return os.Rename(oldPath, getCommitTagPath(t.directory, commitCount))
 }
+
+// openCommitTag records a loss if the database is older than the tag or the file at
+// Options.LastUsedPath. Without any loss, it has each commit rename the tag.
+func (s *Store) openCommitTag(needsIdentity bool) error {
+	taggedCounts, err := listCommitTags(s.directory)
+	if err != nil || s.loss != LossNone {
+		return err
+	}
+	_, lastUsedCount, err := s.lastUsed.compareDirectory(s.directory)
+	if err != nil {
+		return err
+	}
+	taggedCount := slices.Max(append(taggedCounts, 0))
+	if max(taggedCount, lastUsedCount) > s.commitCount {
+		return s.recordLoss(LossRestored)
+	} else if needsIdentity {
+		return s.markCurrent()
+	}
+	if isTagged, err := isTaggedDatabase(s.directory, s.database); err != nil {
+		return err
+	} else if !isTagged {
+		return s.recordLoss(LossRestored)
+	}
+	return s.attachCommitTag(taggedCount)
+}
+
+// markCurrent gives the directory an identity that matches its present files.
+func (s *Store) markCurrent() error {
+	s.commitMutex.Lock()
+	defer s.commitMutex.Unlock()
+	if s.IsReplaced() {
+		return errReplaced
+	}
+	if err := renewIdentity(s.directory, s.database); s.IsReplaced() {
+		// The other directory may have got an identity that it does not deserve.
+		return errors.Join(errReplaced, durable.WriteFile(s.getPath(lossName), []byte(LossRestored), 0o600))
+	} else if err != nil {
+		return err
+	}
+	return s.attachCommitTag(s.commitCount)
+}
+
+func (s *Store) attachCommitTag(taggedCount uint64) error {
+	s.tag = &commitTag{s.directory, taggedCount}
+	return s.lastUsed.attachDirectory(s.directory, s.commitCount)
+}

@@ -19,12 +19,9 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"log/slog"
 	"os"
 	"path/filepath"
-	"slices"
 	"sync/atomic"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/gofrs/flock"
@@ -45,20 +42,6 @@ const (
 	databaseName   = "state"
 	// unreadableName exists only while the database under databaseName has signed nothing.
 	unreadableName = "unreadable"
-)
-
-// Loss is the reason why the data may lack something that the operator signed.
-type Loss string
-
-// The values of Loss.
-const (
-	LossNone     Loss = ""
-	LossMissing  Loss = "missing"
-	LossDamaged  Loss = "damaged"
-	LossCopied   Loss = "copied"
-	LossRestored Loss = "restored"
-	// LossUnreadable lasts only as long as the read errors do.
-	LossUnreadable Loss = "unreadable"
 )
 
 var (
@@ -212,173 +195,9 @@ func (s *Store) IsReplaced() bool {
 	return false
 }
 
-// readLoss returns the loss that the files other than the database show, and the format version.
-func (s *Store) readLoss() (loss Loss, version uint32, err error) {
-	if loss, version, err = checkIdentity(s.directory); err == nil && loss == LossNone {
-		loss, _, err = s.lastUsed.compareDirectory(s.directory)
-	}
-	if err != nil {
-		return LossNone, 0, err
-	}
-	recorded, err := os.ReadFile(s.getPath(lossName))
-	if errors.Is(err, fs.ErrNotExist) {
-		return loss, version, nil
-	}
-	return parseLoss(recorded), version, err
-}
-
-// setAsideUnusableDatabase reports a loss unless the database is complete, and then frees its name.
-func (s *Store) setAsideUnusableDatabase() error {
-	path := s.getPath(databaseName)
-	if _, err := os.Stat(path); errors.Is(err, fs.ErrNotExist) {
-		return s.recordLoss(LossMissing)
-	}
-	switch err := verifyDatabase(s.filesystem, path); {
-	case isUnreadable(err):
-		s.loss = LossUnreadable
-		slog.Error("database is unreadable, and will be recovered from peers unless it becomes readable first", "cause", err.Error())
-		return s.renameEntry(databaseName, unreadableName)
-	case isDamage(err):
-		return s.quarantineDatabase(err)
-	default:
-		return err
-	}
-}
-
-// quarantineDatabase records the loss and then renames the database. In
-// the opposite order, a crash could leave an empty database that looks intact.
-func (s *Store) quarantineDatabase(cause error) error {
-	if err := s.recordLoss(LossDamaged); err != nil {
-		return err
-	}
-	name := formatDamagedName()
-	slog.Error("database is damaged and will be recovered from peers", "cause", cause.Error(), "moved_to", s.getPath(name))
-	return s.renameEntry(databaseName, name)
-}
-
-func formatDamagedName() string {
-	return "damaged-" + time.Now().UTC().Format("20060102T150405.000000000Z")
-}
-
-func (s *Store) renameEntry(oldName, newName string) error {
-	if err := os.Rename(s.getPath(oldName), s.getPath(newName)); err != nil {
-		return err
-	}
-	return durable.SyncDirectory(s.directory)
-}
-
-// reinstateUnreadableDatabase gives a database that had read errors its name back.
-func (s *Store) reinstateUnreadableDatabase() error {
-	if _, err := os.Stat(s.getPath(unreadableName)); errors.Is(err, fs.ErrNotExist) {
-		return nil
-	} else if err != nil {
-		return err
-	}
-	if err := os.RemoveAll(s.getPath(databaseName)); err != nil {
-		return err
-	}
-	return s.renameEntry(unreadableName, databaseName)
-}
-
-// IsReadableAgain reports whether the read errors behind LossUnreadable have ended
-// before MarkRecovered. The next Open then finds the data as it was.
-func (s *Store) IsReadableAgain() bool {
-	if s.loss != LossUnreadable || s.isRecovered.Load() {
-		return false
-	}
-	if _, _, err := s.readLoss(); err != nil {
-		return false
-	}
-	_, err := os.Stat(s.getPath(unreadableName))
-	return errors.Is(err, fs.ErrNotExist) || verifyDatabase(s.filesystem, s.getPath(unreadableName)) == nil
-}
-
-// openCommitTag records a loss if the database is older than the tag or the file at
-// Options.LastUsedPath. Without any loss, it has each commit rename the tag.
-func (s *Store) openCommitTag(needsIdentity bool) error {
-	taggedCounts, err := listCommitTags(s.directory)
-	if err != nil || s.loss != LossNone {
-		return err
-	}
-	_, lastUsedCount, err := s.lastUsed.compareDirectory(s.directory)
-	if err != nil {
-		return err
-	}
-	taggedCount := slices.Max(append(taggedCounts, 0))
-	if max(taggedCount, lastUsedCount) > s.commitCount {
-		return s.recordLoss(LossRestored)
-	} else if needsIdentity {
-		return s.markCurrent()
-	}
-	if isTagged, err := isTaggedDatabase(s.directory, s.database); err != nil {
-		return err
-	} else if !isTagged {
-		return s.recordLoss(LossRestored)
-	}
-	return s.attachCommitTag(taggedCount)
-}
-
-// markCurrent gives the directory an identity that matches its present files.
-func (s *Store) markCurrent() error {
-	s.commitMutex.Lock()
-	defer s.commitMutex.Unlock()
-	if s.IsReplaced() {
-		return errReplaced
-	}
-	if err := renewIdentity(s.directory, s.database); s.IsReplaced() {
-		// The other directory may have got an identity that it does not deserve.
-		return errors.Join(errReplaced, durable.WriteFile(s.getPath(lossName), []byte(LossRestored), 0o600))
-	} else if err != nil {
-		return err
-	}
-	return s.attachCommitTag(s.commitCount)
-}
-
-func (s *Store) attachCommitTag(taggedCount uint64) error {
-	s.tag = &commitTag{s.directory, taggedCount}
-	return s.lastUsed.attachDirectory(s.directory, s.commitCount)
-}
-
 // UpdateLastUsed brings the file at Options.LastUsedPath up to date, as Open and Close do.
 // After a kill, only a snapshot from before the latest call counts as LossRestored.
 func (s *Store) UpdateLastUsed() { s.lastUsed.updateCommitCount(s.syncedCount.Load()) }
-
-func (s *Store) recordLoss(loss Loss) error {
-	s.loss = loss
-	return durable.WriteFile(filepath.Join(s.directory, lossName), []byte(loss), 0o600)
-}
-
-func parseLoss(recorded []byte) Loss {
-	if loss := Loss(recorded); loss == LossMissing || loss == LossRestored {
-		return loss
-	}
-	return LossDamaged
-}
-
-// GetLoss returns the loss that Open found, or LossNone. Every later Open
-// reports a loss too, until MarkRecovered is called or IsReadableAgain is true.
-func (s *Store) GetLoss() Loss { return s.loss }
-
-// MarkRecovered records that the state lost before Open has been recovered from
-// peers. After a loss, it must return before a signature leaves the process.
-func (s *Store) MarkRecovered() error {
-	if s.loss == LossNone {
-		return nil
-	}
-	if s.isRecovered.Store(true); s.IsReplaced() {
-		return errReplaced
-	}
-	if err := s.renameEntry(unreadableName, formatDamagedName()); err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return err
-	}
-	if err := s.markCurrent(); err != nil {
-		return err
-	}
-	if err := os.RemoveAll(filepath.Join(s.directory, lossName)); err != nil {
-		return err
-	}
-	return durable.SyncDirectory(s.directory)
-}
 
 // Close waits for running calls, closes the database and unlocks the directory.
 func (s *Store) Close() error {
