@@ -122,13 +122,13 @@ type Archive struct {
 	growth    *growthMeter
 	*evidenceStore
 
-	publisher *publisher
-	scanner   *scanner
-	pruner    *pruner
-	uploader  *uploader
+	publisher     *publisher
+	scanner       *scanner
+	pruner        *pruner
+	uploader      *uploader
+	storageWriter *storageWriter
 
 	bucket atomic.Pointer[Bucket]
-	copies *backlog // The rounds that wait for a second copy in the Storage.
 
 	chunkHashes chunkHashCache
 	// objectChunkHashes is for the files in the bucket, which can be slow.
@@ -136,8 +136,6 @@ type Archive struct {
 	// recentChunkHashes is for the files that a round or a lagging peer waits for. Downloads
 	// of older files neither delay nor evict them.
 	recentChunkHashes chunkHashCache
-	// storageMutexes, by round, keep a removal from the Storage apart from a move into it.
-	storageMutexes [2 * maxConcurrentRecords]sync.Mutex
 }
 
 // Open returns the archive in config.Directory. Its first call must be StartScans.
@@ -150,10 +148,10 @@ func Open(config Config) (*Archive, error) {
 		manifests:     manifestSigner{directory, config.Network, config.Signer, config.FindEarlierSigner},
 		growth:        new(growthMeter),
 		evidenceStore: &evidenceStore{directory: directory, logger: config.Logger},
-		copies:        newBacklog(),
 	}
 	a.publisher = &publisher{archive: a, loggedAt: map[string]time.Time{}}
 	a.scanner, a.pruner, a.uploader = &scanner{a}, &pruner{archive: a}, &uploader{a, newBacklog()}
+	a.storageWriter = &storageWriter{archive: a, copies: newBacklog()}
 	a.inventory = newInventory(config.PublishedRound, a.pruner.loadFirstRetainedRound(), config.Retention == 0)
 	if config.Retention > 0 {
 		a.growth.prunableBytes = map[uint64]int64{}
@@ -187,7 +185,9 @@ func (a *Archive) StartScans(repairer Repairer) {
 	a.workers.Go(func() {
 		a.runBacklog(a.uploader.uploads, "cannot move a round to the bucket yet", a.uploader.uploadRound)
 	})
-	a.workers.Go(func() { a.runBacklog(a.copies, "cannot make a second copy of a round yet", a.copyRound) })
+	a.workers.Go(func() {
+		a.runBacklog(a.storageWriter.copies, "cannot make a second copy of a round yet", a.storageWriter.copyRound)
+	})
 }
 
 // Close cancels all jobs and background work and waits for them. Published

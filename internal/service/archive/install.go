@@ -78,7 +78,7 @@ func (a *Archive) InstallTranscript(round uint64, transcript VerifiedTranscript,
 		return nil
 	})
 	if err == nil {
-		a.moveToStorage(round, transcript.Files...)
+		a.storageWriter.moveToStorage(round, transcript.Files...)
 	}
 	return err
 }
@@ -101,15 +101,15 @@ func (a *Archive) InstallStoredTranscript(round uint64, transcript VerifiedTrans
 		return nil
 	})
 	if err == nil {
-		a.removeUnusedStorage(round)
-		a.copies.addRound(round)
+		a.storageWriter.removeUnusedStorage(round)
+		a.storageWriter.copies.addRound(round)
 	}
 	return err
 }
 
 // addWholeFiles makes files, which one machine of the Storage has, replace those of round with their names.
 func (a *Archive) addWholeFiles(round uint64, files []protocol.ManifestEntry) error {
-	defer a.lockStorage(round).Unlock()
+	defer a.storageWriter.lockStorage(round).Unlock()
 	if err := a.config.Storage.AddWholeFiles(round, files); err != nil {
 		return err
 	}

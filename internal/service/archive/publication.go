@@ -171,7 +171,7 @@ func (p *publisher) serveRound(stored *record) {
 		_, externalBytes, _ := p.archive.directory.listExternalFiles(round, stored.Files) // The scan reports an error.
 		p.archive.growth.addRound(stored, externalBytes)
 		if externalBytes > 0 {
-			p.archive.copies.addRound(round)
+			p.archive.storageWriter.copies.addRound(round)
 		}
 	} else {
 		p.archive.repairer.QueueRound(round)

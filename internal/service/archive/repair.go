@@ -95,7 +95,7 @@ func (a *Archive) RepairLists(round uint64, isTranscriptNext bool) (isRetained b
 		if err := a.records.updateRecord(round, func(r *record) error { r.setFile(entry); return nil }); err != nil {
 			return false, err
 		}
-		a.moveToStorage(round, entry)
+		a.storageWriter.moveToStorage(round, entry)
 	}
 	if a.isExpired(round) {
 		a.inventory.setMissing(round, false)
@@ -261,7 +261,7 @@ func (a *Archive) restoreFiles(ctx context.Context, stored *record) error {
 		default:
 			err = a.restoreFile(stored.Round.Round, entry, func(path string) error { return CheckFile(path, entry) })
 			if err == nil {
-				a.moveToStorage(stored.Round.Round, entry)
+				a.storageWriter.moveToStorage(stored.Round.Round, entry)
 			}
 		}
 		if err != nil {

@@ -193,7 +193,7 @@ func (p *pruner) advanceRetention(prunedRound uint64) {
 // last, so the next start repeats a pruning that was interrupted.
 func (p *pruner) pruneTranscript(round uint64) error {
 	defer p.archive.uploader.queueUpload(round)
-	defer p.archive.removeUnusedStorage(round)
+	defer p.archive.storageWriter.removeUnusedStorage(round)
 	return p.archive.records.updateRecord(round, func(stored *record) error {
 		if !stored.hasLists() {
 			return fmt.Errorf("the lists of round %d: %w", round, ErrUnavailable)

@@ -45,9 +45,9 @@ func (s *scanner) scanRounds() {
 		// A change does not count against scanRoundCount, so a wiped disk or a returned worker is found in one pass.
 		for budget, remaining := scanRoundCount, latestRound; budget > 0 && remaining > 0 && s.archive.ctx.Err() == nil; remaining-- {
 			round = round%latestRound + 1
-			wasUnreachable, wasCopied := s.archive.inventory.isUnreachable(round), !s.archive.copies.hasRound(round)
+			wasUnreachable, wasCopied := s.archive.inventory.isUnreachable(round), !s.archive.storageWriter.copies.hasRound(round)
 			isNewLoss := !s.archive.repairer.IsQueued(round) && isDamage(s.inspectRound(round))
-			isNewLoss = isNewLoss || wasCopied && s.archive.copies.hasRound(round)
+			isNewLoss = isNewLoss || wasCopied && s.archive.storageWriter.copies.hasRound(round)
 			if !isNewLoss && s.archive.inventory.isUnreachable(round) == wasUnreachable {
 				budget--
 			}
@@ -135,10 +135,10 @@ func (s *scanner) inspectRound(round uint64) error {
 	}
 	presence, err := s.archive.config.Storage.CheckPresence(round, externalNames)
 	if presence.HasOthers {
-		s.archive.removeUnusedStorage(round)
+		s.archive.storageWriter.removeUnusedStorage(round)
 	}
 	if presence.NeedsCopies {
-		s.archive.copies.addRound(round)
+		s.archive.storageWriter.copies.addRound(round)
 	}
 	if needsUpload && err == nil {
 		s.archive.uploader.queueUpload(round)

@@ -5,9 +5,6 @@ import (
 	"errors"
 	"io"
 	"io/fs"
-	"os"
-	"slices"
-	"sync"
 
 	"petrel.example/petrel/protocol"
 )
@@ -121,7 +118,7 @@ func (a *Archive) checkStoredFile(round uint64, entry protocol.ManifestEntry) er
 		_, err = readChunkHashes(file, entry)
 		return err
 	}
-	defer a.lockStorage(round).Unlock()
+	defer a.storageWriter.lockStorage(round).Unlock()
 	return a.config.Storage.CheckCopies(round, entry)
 }
 
@@ -141,98 +138,4 @@ func (a *Archive) checkPresence(round uint64, files []protocol.ManifestEntry) er
 		_, err = a.config.Storage.CheckPresence(round, names)
 	}
 	return err
-}
-
-func (a *Archive) getStorageMutex(round uint64) *sync.Mutex {
-	return &a.storageMutexes[round%uint64(len(a.storageMutexes))]
-}
-
-// lockStorage returns a mutex that the caller unlocks.
-func (a *Archive) lockStorage(round uint64) *sync.Mutex {
-	mutex := a.getStorageMutex(round)
-	mutex.Lock()
-	return mutex
-}
-
-// GetCopyStatus returns the rounds whose files in the Storage wait for their second copy.
-func (a *Archive) GetCopyStatus() BacklogStatus { return a.copies.getStatus() }
-
-// copyRound gives the files of round in the Storage their second copy.
-func (a *Archive) copyRound(round uint64) error {
-	a.repairer.WaitUntilIdle()
-	defer a.lockStorage(round).Unlock()
-	stored, err := a.readPublishedRecord(round)
-	if err != nil {
-		return ignoreMissingData(err)
-	}
-	names, _, err := a.listStorageFiles(stored)
-	if err != nil || len(names) == 0 {
-		return err
-	}
-	isElsewhere := func(entry protocol.ManifestEntry) bool { return !slices.Contains(names, entry.Name) }
-	err = a.config.Storage.AddCopies(a.ctx, round, slices.DeleteFunc(stored.Files, isElsewhere), a.repairer.WaitUntilIdle)
-	if isDamage(err) {
-		return ignoreMissingData(a.requestRepair(round))
-	}
-	return err
-}
-
-// moveToStorage moves files of a published round that peers have supplied to where this operator's own are.
-// After a failure they stay in the round's directory.
-func (a *Archive) moveToStorage(round uint64, files ...protocol.ManifestEntry) {
-	if a.IsInBucket(round) {
-		return
-	}
-	defer a.lockStorage(round).Unlock()
-	freeBytes, isKnown := a.config.Storage.GetFreeBytes()
-	if !isKnown || freeBytes < StorageReserveFactor*uint64(protocol.Manifest{Files: files}.SumFileSizes()) {
-		return
-	}
-	for _, entry := range files {
-		if !slices.Contains(coordinatorFiles, entry.Name) && a.ctx.Err() == nil {
-			a.logFailure("a restored file stays on the coordinator", round, a.moveFile(round, entry))
-		}
-	}
-}
-
-// coordinatorFiles are small, or are read for lookups and by later rounds.
-var coordinatorFiles = []string{
-	protocol.HeaderFile, protocol.ManifestFile, protocol.RecordsFile,
-	protocol.BatchesFile, protocol.InputsFile, protocol.PreviousInputsFile,
-}
-
-func (a *Archive) moveFile(round uint64, entry protocol.ManifestEntry) error {
-	file, err := os.Open(a.directory.getFilePath(round, entry.Name))
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil // It is in the Storage already, or has been pruned.
-	} else if err != nil {
-		return err
-	}
-	defer file.Close()
-	if err := a.config.Storage.Add(round, entry, file); err != nil {
-		return err
-	}
-	a.copies.addRound(round)
-	return os.RemoveAll(file.Name())
-}
-
-// removeUnusedStorage deletes from the Storage what the record of a published round does not need. It leaves
-// a round that is being moved or restored, and workers that are absent, to a later scan.
-func (a *Archive) removeUnusedStorage(round uint64) {
-	mutex := a.getStorageMutex(round)
-	if !mutex.TryLock() {
-		return
-	}
-	defer mutex.Unlock()
-	stored, err := a.records.readRecord(round)
-	if err != nil || !a.isComplete(stored) {
-		return
-	}
-	names, _, err := a.listStorageFiles(stored)
-	if err == nil {
-		err = a.config.Storage.RemoveOthers(round, names)
-	}
-	if !errors.Is(err, ErrUnreachable) && !errors.Is(err, fs.ErrNotExist) {
-		a.logFailure("cannot remove unused parts", round, err)
-	}
 }

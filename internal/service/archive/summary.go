@@ -38,7 +38,7 @@ func (s *scanner) storeSummary() {
 		return
 	}
 	current.CompleteRounds = extent.NewSet(1, int64(contents.LatestRound)+1).
-		Subtract(contents.MissingRounds).Subtract(s.archive.uploader.uploads.listRounds()).Subtract(s.archive.copies.listRounds())
+		Subtract(contents.MissingRounds).Subtract(s.archive.uploader.uploads.listRounds()).Subtract(s.archive.storageWriter.copies.listRounds())
 	var stored summary
 	isCurrent := readEnvelope(s.archive.directory.getPath(summaryName), &stored) == nil && reflect.DeepEqual(stored, current)
 	if !isCurrent && CheckNetwork(s.archive.config.Directory, s.archive.config.Network.ID) == nil {

@@ -113,7 +113,7 @@ func (u *uploader) uploadRound(round uint64) error {
 	if err := u.commitUpload(bucket, stored, files); err != nil {
 		return err
 	}
-	u.archive.removeUnusedStorage(round)
+	u.archive.storageWriter.removeUnusedStorage(round)
 	return nil
 }
 
