@@ -121,6 +121,7 @@ type Archive struct {
 	inventory *inventory
 	growth    *growthMeter
 	*evidenceStore
+	*restorer
 
 	publisher     *publisher
 	scanner       *scanner
@@ -151,7 +152,7 @@ func Open(config Config) (*Archive, error) {
 	}
 	a.publisher = &publisher{archive: a, loggedAt: map[string]time.Time{}}
 	a.scanner, a.pruner, a.uploader = &scanner{a}, &pruner{archive: a}, &uploader{a, newBacklog()}
-	a.storageWriter = &storageWriter{archive: a, copies: newBacklog()}
+	a.restorer, a.storageWriter = &restorer{a}, &storageWriter{archive: a, copies: newBacklog()}
 	a.inventory = newInventory(config.PublishedRound, a.pruner.loadFirstRetainedRound(), config.Retention == 0)
 	if config.Retention > 0 {
 		a.growth.prunableBytes = map[uint64]int64{}

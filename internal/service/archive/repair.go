@@ -42,9 +42,13 @@ type Repairer interface {
 	FetchFile(round uint64, entry protocol.ManifestEntry, remains io.ReaderAt, install func(path string) error) error
 }
 
+// restorer replaces the missing and damaged files of published rounds, from the bucket or through the Repairer.
+type restorer struct{ archive *Archive }
+
 // isIntact reports whether stored lists the file name and the disk holds it undamaged.
 // An error means that a local failure has prevented the check.
-func (a *Archive) isIntact(stored *record, name string) (bool, error) {
+func (r *restorer) isIntact(stored *record, name string) (bool, error) {
+	a := r.archive
 	entry, isFound := stored.findFile(name)
 	if !isFound {
 		return false, nil
@@ -65,34 +69,35 @@ func (a *Archive) isIntact(stored *record, name string) (bool, error) {
 // RepairLists restores the header, input IDs and outputs of a published round. It prunes the
 // transcript if that has expired, and otherwise reports that it is retained. With isTranscriptNext, a retained
 // round without any file is left to get its lists as part of its transcript.
-func (a *Archive) RepairLists(round uint64, isTranscriptNext bool) (isRetained bool, err error) {
+func (r *restorer) RepairLists(round uint64, isTranscriptNext bool) (isRetained bool, err error) {
+	a := r.archive
 	stored, err := a.records.readRecord(round)
 	if isDamage(err) || err == nil && !stored.isCertified() {
 		if !errors.Is(err, fs.ErrNotExist) { // A new disk lacks the record of every round that it has skipped.
 			a.logFailure("an archived record is damaged", round, err)
 		}
-		stored, err = a.restoreRecord(round)
+		stored, err = r.restoreRecord(round)
 	}
 	if err != nil {
 		return false, err
 	}
-	if a.adoptFromBucket(stored) {
+	if r.adoptFromBucket(stored) {
 		return false, nil
 	} else if isTranscriptNext && len(stored.Files) == 0 && !a.isExpired(round) {
 		a.inventory.setMissing(round, true)
 		return true, nil
 	}
 	for _, list := range getLists(stored.Round.Header) {
-		if isIntact, err := a.isIntact(stored, list.name); err != nil {
+		if isIntact, err := r.isIntact(stored, list.name); err != nil {
 			return false, err
 		} else if isIntact {
 			continue
 		}
-		entry, err := a.restoreList(stored.Round.Header, list)
+		entry, err := r.restoreList(stored.Round.Header, list)
 		if err != nil {
 			return false, err
 		}
-		if err := a.records.updateRecord(round, func(r *record) error { r.setFile(entry); return nil }); err != nil {
+		if err := a.records.updateRecord(round, func(updated *record) error { updated.setFile(entry); return nil }); err != nil {
 			return false, err
 		}
 		a.storageWriter.moveToStorage(round, entry)
@@ -111,13 +116,14 @@ func (a *Archive) HasLists(round uint64) bool {
 }
 
 // adoptFromBucket reports whether the bucket has completed a round whose files are nowhere else.
-func (a *Archive) adoptFromBucket(stored *record) (isComplete bool) {
+func (r *restorer) adoptFromBucket(stored *record) (isComplete bool) {
+	a := r.archive
 	bucket, round := a.bucket.Load(), stored.Round.Round
 	if bucket == nil || a.findBucket(stored) != nil || stored.Bucket == "" && stored.hasFile(protocol.ManifestFile) {
 		return false
 	} else if stored.Bucket == "" && stored.hasLists() && a.isExpired(round) {
 		return false
-	} else if a.adoptUploadedRound(bucket, stored.Round.SignedHeader) != nil {
+	} else if r.adoptUploadedRound(bucket, stored.Round.SignedHeader) != nil {
 		return false
 	}
 	adopted, err := a.records.readRecord(round)
@@ -128,7 +134,8 @@ func (a *Archive) adoptFromBucket(stored *record) (isComplete bool) {
 }
 
 // restoreRecord replaces the record of round with one that has a peer's header and no files.
-func (a *Archive) restoreRecord(round uint64) (*record, error) {
+func (r *restorer) restoreRecord(round uint64) (*record, error) {
+	a := r.archive
 	header, err := a.repairer.FetchHeader(round)
 	if err != nil {
 		return nil, err
@@ -143,19 +150,20 @@ func (a *Archive) restoreRecord(round uint64) (*record, error) {
 }
 
 // openRemains is openStoredFile, also for a file of which the Storage has lost some bytes.
-func (a *Archive) openRemains(round uint64, name string) (StoredFile, error) {
-	file, err := a.openStoredFile(round, name)
+func (r *restorer) openRemains(round uint64, name string) (StoredFile, error) {
+	file, err := r.archive.openStoredFile(round, name)
 	if errors.Is(err, ErrLost) {
-		return a.config.Storage.OpenRemains(round, name)
+		return r.archive.config.Storage.OpenRemains(round, name)
 	}
 	return file, err
 }
 
 // restoreFile replaces a file of round with the first copy that passes check.
-func (a *Archive) restoreFile(round uint64, entry protocol.ManifestEntry, check func(path string) error) error {
+func (r *restorer) restoreFile(round uint64, entry protocol.ManifestEntry, check func(path string) error) error {
+	a := r.archive
 	var remains io.ReaderAt
 	if !entry.Hash.IsZero() {
-		if file, err := a.openRemains(round, entry.Name); err == nil {
+		if file, err := r.openRemains(round, entry.Name); err == nil {
 			defer file.Close()
 			remains = file
 		}
@@ -198,7 +206,8 @@ func newListEntry(header protocol.Header, list list) protocol.ManifestEntry {
 }
 
 // restoreList returns the entry of a list that has its Merkle root in header. It replaces a stored file that has not.
-func (a *Archive) restoreList(header protocol.Header, list list) (protocol.ManifestEntry, error) {
+func (r *restorer) restoreList(header protocol.Header, list list) (protocol.ManifestEntry, error) {
+	a := r.archive
 	entry := newListEntry(header, list)
 	check := func(file StoredFile, err error) error {
 		if err == nil {
@@ -211,7 +220,7 @@ func (a *Archive) restoreList(header protocol.Header, list list) (protocol.Manif
 	} else if a.readBucket(header.Round) == nil && check(a.config.Storage.Open(header.Round, list.name)) == nil {
 		return entry, os.RemoveAll(path)
 	}
-	err := a.restoreFile(header.Round, newListEntry(header, list), func(path string) error {
+	err := r.restoreFile(header.Round, newListEntry(header, list), func(path string) error {
 		return check(openLocalFile(path))
 	})
 	return entry, err
@@ -219,12 +228,13 @@ func (a *Archive) restoreList(header protocol.Header, list list) (protocol.Manif
 
 // RepairTranscript restores the damaged files of a published round. If that fails, it calls
 // adopt, which must pass another operator's transcript to InstallTranscript or InstallStoredTranscript.
-func (a *Archive) RepairTranscript(ctx context.Context, round uint64, adopt func(protocol.Header) error) error {
+func (r *restorer) RepairTranscript(ctx context.Context, round uint64, adopt func(protocol.Header) error) error {
+	a := r.archive
 	stored, err := a.readPublishedRecord(round)
 	if err != nil || a.isExpired(round) {
 		return err
 	}
-	if err = a.restoreFiles(ctx, stored); isDamage(err) {
+	if err = r.restoreFiles(ctx, stored); isDamage(err) {
 		if a.pruner.isLeftToPruning(round) {
 			return errPastRetention
 		}
@@ -243,9 +253,10 @@ func (a *Archive) RepairTranscript(ctx context.Context, round uint64, adopt func
 
 // restoreFiles replaces each damaged file with the same bytes, so that the
 // manifest stays valid. It fails if no peer's transcript shares such a file.
-func (a *Archive) restoreFiles(ctx context.Context, stored *record) error {
+func (r *restorer) restoreFiles(ctx context.Context, stored *record) error {
+	a := r.archive
 	if !stored.hasFile(protocol.ManifestFile) {
-		return a.relistTranscript(stored.Round.Round)
+		return r.relistTranscript(stored.Round.Round)
 	}
 	for _, entry := range stored.Files {
 		if ctx.Err() != nil {
@@ -253,13 +264,13 @@ func (a *Archive) restoreFiles(ctx context.Context, stored *record) error {
 		} else if isList(entry.Name) {
 			continue
 		}
-		isIntact, err := a.isIntact(stored, entry.Name)
+		isIntact, err := r.isIntact(stored, entry.Name)
 		switch {
 		case isIntact || err != nil:
 		case entry.Name == protocol.HeaderFile || entry.Name == protocol.ManifestFile:
 			err = a.records.updateRecord(stored.Round.Round, a.manifests.addManifest)
 		default:
-			err = a.restoreFile(stored.Round.Round, entry, func(path string) error { return CheckFile(path, entry) })
+			err = r.restoreFile(stored.Round.Round, entry, func(path string) error { return CheckFile(path, entry) })
 			if err == nil {
 				a.storageWriter.moveToStorage(stored.Round.Round, entry)
 			}
@@ -272,7 +283,8 @@ func (a *Archive) restoreFiles(ctx context.Context, stored *record) error {
 }
 
 // relistTranscript adds to the record of round the files that its stored manifest names, if all are intact.
-func (a *Archive) relistTranscript(round uint64) error {
+func (r *restorer) relistTranscript(round uint64) error {
+	a := r.archive
 	text, err := os.ReadFile(a.directory.getFilePath(round, protocol.ManifestFile))
 	if err != nil {
 		return err
