@@ -181,7 +181,7 @@ func (o *Operator) runMember(ctx context.Context) error {
 		return errors.Join(err, current.close())
 	}
 	defer stopServers()
-	go o.runHandover(nodeContext)
+	go handoverSender{o}.runHandover(nodeContext)
 	defer context.AfterFunc(ctx, func() {
 		o.logger.Info("shutting down")
 		stopServers()

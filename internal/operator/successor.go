@@ -24,15 +24,18 @@ const (
 	handoverTimeout       = 10 * time.Second
 )
 
+// handoverSender is the part of an operator that hands its network over to a successor.
+type handoverSender struct{ operator *Operator }
+
 // runHandover waits until an adopted amendment names a successor. It then gives the proof
 // to the successor's operators, which serve it to clients after this network has shut down.
-func (o *Operator) runHandover(ctx context.Context) {
+func (h handoverSender) runHandover(ctx context.Context) {
 	var successor *protocol.Network
 	attemptCount := 0
-	o.pollHandoverStep(ctx, "cannot fetch the successor's network file yet; if this lasts, supply it with: petrel operator approve --successor FILE",
+	h.pollHandoverStep(ctx, "cannot fetch the successor's network file yet; if this lasts, supply it with: petrel operator approve --successor FILE",
 		func(configuration *protocol.Configuration, _ uint64) (isDone bool, err error) {
 			attemptCount++
-			successor, err = o.fetchSuccessorFile(ctx, configuration, attemptCount > earlyFetchAttemptCount)
+			successor, err = h.fetchSuccessorFile(ctx, configuration, attemptCount > earlyFetchAttemptCount)
 			return err == nil, err
 		})
 	if ctx.Err() != nil {
@@ -44,27 +47,28 @@ func (o *Operator) runHandover(ctx context.Context) {
 	var deliveredCount atomic.Int64
 	for offset := range successor.Operators {
 		deliveries.Go(func() {
-			o.pollHandoverStep(ctx, "cannot deliver the proof of the handover yet", func(configuration *protocol.Configuration, latestRound uint64) (isDone bool, err error) {
-				if isDone, err = o.deliverHandovers(ctx, successor.Operators[offset], configuration, latestRound); err == nil || source.RefreshConfiguration(ctx) != nil {
+			h.pollHandoverStep(ctx, "cannot deliver the proof of the handover yet", func(configuration *protocol.Configuration, latestRound uint64) (isDone bool, err error) {
+				if isDone, err = h.deliverHandovers(ctx, successor.Operators[offset], configuration, latestRound); err == nil || source.RefreshConfiguration(ctx) != nil {
 					return isDone, err
 				}
 				current := source.Configuration().LatestSettings().Operators // The successor's roster may have shrunk.
-				return o.deliverHandovers(ctx, current[offset%len(current)], configuration, latestRound)
+				return h.deliverHandovers(ctx, current[offset%len(current)], configuration, latestRound)
 			})
 			// The other operators of the successor copy the proof from these.
 			if ctx.Err() == nil && deliveredCount.Add(1) == int64(successor.Quorum()) {
-				o.logger.Info("a quorum of the successor has the final proof of the handover")
+				h.operator.logger.Info("a quorum of the successor has the final proof of the handover")
 			}
 		})
 	}
 	if deliveries.Wait(); ctx.Err() == nil {
-		o.logger.Info("every operator of the successor has the final proof of the handover")
+		h.operator.logger.Info("every operator of the successor has the final proof of the handover")
 	}
 }
 
 // pollHandoverStep calls runStep at each round that is published after a successor was named, until
 // it is done or ctx is. It logs an error with failureMessage, and then also retries with backoff.
-func (o *Operator) pollHandoverStep(ctx context.Context, failureMessage string, runStep func(_ *protocol.Configuration, latestRound uint64) (isDone bool, err error)) {
+func (h handoverSender) pollHandoverStep(ctx context.Context, failureMessage string, runStep func(_ *protocol.Configuration, latestRound uint64) (isDone bool, err error)) {
+	o := h.operator
 	ticker := time.NewTicker(successorPollInterval)
 	defer ticker.Stop()
 	var attemptedRound uint64
@@ -94,7 +98,8 @@ func (o *Operator) pollHandoverStep(ctx context.Context, failureMessage string, 
 }
 
 // deliverHandovers sends recipient this network's proof as of latestRound, and then those of its predecessors.
-func (o *Operator) deliverHandovers(ctx context.Context, recipient protocol.Operator, configuration *protocol.Configuration, latestRound uint64) (isFinal bool, err error) {
+func (h handoverSender) deliverHandovers(ctx context.Context, recipient protocol.Operator, configuration *protocol.Configuration, latestRound uint64) (isFinal bool, err error) {
+	o := h.operator
 	latest, err := backend{o}.GetRound(latestRound)
 	if err != nil {
 		return false, err

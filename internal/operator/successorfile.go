@@ -18,8 +18,8 @@ const earlyFetchAttemptCount = 2
 // fetchSuccessorFile returns the file of the successor that configuration names, and saves it as
 // successor.json. Clients need a quorum to serve it, so an operator that has not approved it takes
 // it from its peers. isLate says that an approver without the file has failed.
-func (o *Operator) fetchSuccessorFile(ctx context.Context, configuration *protocol.Configuration, isLate bool) (*protocol.Network, error) {
-	directory, id := o.options.Directory, configuration.LatestSettings().Successor
+func (h handoverSender) fetchSuccessorFile(ctx context.Context, configuration *protocol.Configuration, isLate bool) (*protocol.Network, error) {
+	directory, id := h.operator.options.Directory, configuration.LatestSettings().Successor
 	if saved, err := client.FetchNetwork(ctx, directory.GetPath(operatordir.SuccessorName), id); err == nil {
 		return saved, nil
 	}
@@ -31,7 +31,7 @@ func (o *Operator) fetchSuccessorFile(ctx context.Context, configuration *protoc
 				approvals = adopted.Amendment.Approvals
 			}
 		}
-		if successor, err = selectSuccessorFile(o.fetchSuccessorCopies(ctx, id), approvals, o.network.Quorum()); err != nil {
+		if successor, err = selectSuccessorFile(h.fetchSuccessorCopies(ctx, id), approvals, h.operator.network.Quorum()); err != nil {
 			return nil, err
 		}
 	}
@@ -39,7 +39,8 @@ func (o *Operator) fetchSuccessorFile(ctx context.Context, configuration *protoc
 }
 
 // fetchSuccessorCopies returns each operator's file for the network ID id, or nil, in roster order.
-func (o *Operator) fetchSuccessorCopies(ctx context.Context, id protocol.Hash) []*protocol.Network {
+func (h handoverSender) fetchSuccessorCopies(ctx context.Context, id protocol.Hash) []*protocol.Network {
+	o := h.operator
 	ctx, cancel := context.WithTimeout(ctx, handoverTimeout)
 	defer cancel()
 	copies := make([]*protocol.Network, o.network.OperatorCount())
