@@ -17,6 +17,8 @@ const (
 
 	// maxRowsPerWorker is what one machine of the reference cluster mixes in time.
 	maxRowsPerWorker = 2_000_000
+	// A healthy round takes as long as eight shuffles. The margin is for operators that share their cores.
+	minShufflesPerRound = 2
 	// A silent peer is awaited for this fraction of the work that its exclusion would discard, up to
 	// maxRestartAllowance. Longer pauses are rare, and each real crash costs that time.
 	restartCostDivisor  = 2
@@ -70,7 +72,7 @@ func (p *pacer) followEpoch() {
 func (p *pacer) updateTiming() {
 	timeout, growth := max(p.peers.GetTimeout(), p.env.Network.MaxMessageDelay, stallDivisor*p.roundTrip),
 		p.delays.GetGrowth()
-	minStep := max(timeout/minStepDivisor, p.meter.GetQuorumShuffleTime(p.input.RowCount), p.work.GetInitialStep())
+	minStep := max(timeout/minStepDivisor, p.getExpectedShuffleTime(), p.work.GetInitialStep())
 	step, isLate := max(minStep, p.meter.GetListTime(p.getRowsPerLink()), p.work.GetStep()), p.isLate(minStep)
 	if isLate {
 		step = min(step, MaxLateStep)
@@ -85,6 +87,16 @@ func (p *pacer) updateTiming() {
 		PauseAllowance: p.getPauseAllowance()})
 	p.applyDiagnosis()
 	p.downloads.AdvanceTime(p.silences.GetUnusableSources(), p.exclusions.GetExcluded())
+}
+
+// getExpectedShuffleTime returns the quorum's time for a shuffle, by the baseline. Intake can saturate small
+// machines during that test, so a large round limits it by the self-tests, on which its admission rests.
+func (p *pacer) getExpectedShuffleTime() time.Duration {
+	shuffleTime, rowTime := p.meter.GetQuorumShuffleTime(p.input.RowCount), p.peers.GetRowTime()
+	if p.input.RowCount <= measurement.MaxProbedRowCount || rowTime == 0 {
+		return shuffleTime
+	}
+	return min(shuffleTime, rowTime*time.Duration(p.input.RowCount)/minShufflesPerRound)
 }
 
 // getRowsPerLink returns the rows of a list that cross one worker's link. A pool counts with no more

@@ -74,3 +74,20 @@ func TestUndialablePeersAreAccusedWhenALargeRoundStarts(t *testing.T) {
 		}
 	}
 }
+
+func TestDisturbedBaselineDoesNotLengthenTheStepOfALargeRound(t *testing.T) {
+	const rowCount, rowTime = 320_000, 200 * time.Microsecond
+	for decodeTime, expected := range map[time.Duration]time.Duration{
+		10 * time.Microsecond:  4 * 10 * time.Microsecond * rowCount,
+		110 * time.Microsecond: rowTime * rowCount / 2,
+	} {
+		f := newFixture()
+		f.rowTime = rowTime
+		for peer := range f.env.GetPeers().All() {
+			f.HandleMessage(peer, measurement.Report{DecodeTime: decodeTime})
+		}
+		if step := f.decideRound(rowCount).timing.Step; step != expected {
+			t.Errorf("DecodeTime %v: step %v, expected %v", decodeTime, step, expected)
+		}
+	}
+}
