@@ -5,7 +5,8 @@ pass. `tools/promisecheck` was written, by a model, from the README and `docs/` 
 the standard library, and runs the `petrel` binary for `encrypt` and `verify`. Its own submission IDs, receipts, headers, Merkle
 trees, lookup proofs and shuffle records agreed with the operators on the first run, so `docs/spec.md` sufficed for those.
 
-The checks for marker 2, for reply times and for receipts during recovery were added by models that had read parts of the implementation.
+The checks for marker 2, for reply times and for receipts during recovery were added by models that had read parts of the implementation. Those for keys, rosters and payouts were written from the
+specification and `examples/ledger`, by a model that had written none of Petrel. They too agreed with the operators on the first run.
 
 P1 to P6 are [the promises](../docs/security.md#promises).
 
@@ -39,7 +40,7 @@ round's outputs are, as a multiset, the payloads of its input IDs. Both lists mu
 | P2: the transcript proves it to anyone | `petrel verify --transcript` on the download from a random operator, for each sampled round |
 | P3: the same rounds everywhere | Every header from every operator, also inside lookup proofs, must be valid and have one hash for its round. Inputs and outputs come from every operator, a third of the outputs in hexadecimal. |
 | P3: in order | Each header continues the previous one. A ready operator that serves a round must serve the one before. |
-| P4: within 180 s | The time from the cutoff until a quorum serves the header. Above 180 s is a violation if one quorum answered every `/readyz` probe with 200 during the first 178 s. |
+| P4: within 180 s | The time from the cutoff until a quorum serves the header. Above 180 s is a violation if one quorum answered every `/readyz` probe with 200 during the first 178 s, or if the faults in `-faults` left a quorum. |
 | P4: refusals have a retry hint | Every refusal of a valid submission has `Retry-After`, except 410 after its cutoff. An operator that answers `/readyz` with 503 may not let a submission time out. |
 | P4: a delayed round is published after the outage | Every round must be served by the end. |
 | P5: five shuffles by distinct operators | In each operator's `records.json`: signed stages by a quorum, linked and bound to the header's inputs, signed and linked proof records, and slices that tile the last list, each with a quorum's check shares. The proofs are left to `petrel verify`. |
@@ -64,7 +65,6 @@ round's outputs are, as a multiset, the payloads of its input IDs. Both lists mu
 | P5: no share is released for any other list, or before the proofs are verified | Shares travel between operators. A client sees only those in transcripts. |
 | P6 itself: secret, uniform permutations, erased afterwards; the release delay; constant-time arithmetic | No response depends on them. |
 | Any promise against lying operators; halting on a fork | The operators are honest binaries. `internal/testing/byzantinetest` covers these. |
-| P4 when operators become unready without cause | The tool does not know the injected faults. It prints a `NOTE` for a late round without a ready quorum, to be compared with the fault schedule. |
 | No receipt without a quorum that is up | A client sees five signatures, not when they were made. P1 still binds every receipt. |
 | No client address is logged beside a submission | Logs are not served. |
 | The README's speeds; readiness reasons and the failure margin; the upgrade from 0.1.0 | The tool prints delays and receipt latencies, but faults are meant to raise them. The others need the fault schedule or an old network. |
@@ -72,8 +72,41 @@ round's outputs are, as a multiset, the payloads of its input IDs. Both lists mu
 | Load never makes an operator unready; a slow or frozen operator is left out of the shuffles | These need the fault schedule. |
 | An operator answers within 3 s of *receiving* a submission | A client cannot see that instant. The tool checks the stricter time from sending. |
 | A restored operator gets every transcript back; the monitor raises no false alarm | The tool samples one transcript of each round. We read `petrel_transcripts_missing` afterwards, and ran the monitor beside it. |
-| The payout loop pays or refunds once; a client uses its proxy or fails | These are client code, which the tool does not use. It checks the expiry proofs on which refunds rest. |
-| Refusal of invalid submissions, request limits, fairness; amendments, successors, mirrors, key generation; reruns of `submit` | Observable, but outside this workload. `docs/testing.md` names the tests. |
+| A client uses its proxy or fails | That is client code, which the tool does not use. |
+| Refusal of invalid submissions, request limits, fairness; amendments of settings, successors, mirrors, key generation; reruns of `submit` | Observable, but outside this workload. `docs/testing.md` names the tests. |
+
+## Promises that are new in 0.5.0
+
+P1 to P6 are unchanged, and now also hold on pools, across keys and across rosters. So every check above runs on such a network. `keys_test.go` and `ledger_test.go` break each new check of the tool.
+
+| Source | Promise | Check |
+|---|---|---|
+| Pools | A worker that crashes, hangs, is cut off or loses its disk loses no receipt, even one at every operator. | P1, with all submissions sent to workers |
+| | Workers take submissions under the rules of the API. | The checks of receipts, retry hints and reply times. A worker's reply time is not judged during a fault of its operator. |
+| | A pool restores lost parts, and serves whole files. | The second download of all outputs, and `petrel status` at the end |
+| Key epochs | A key changes only to the announced one, at its announced label, 16 or more rounds after its adoption. No round is skipped. | Each header's key members are derived from the previous header. The tool encrypts with the keys that `/v1/amendments` serves, after it has checked their IDs. |
+| | A key needs all operators, and is new. | The adopting round's decision has the amendment with all approvals. No key ID returns. |
+| | The last label of a key has one round, and loses no receipt. | The first round of a key has no earlier label, and P1 holds for that label. The input set is recomputed with this rule. |
+| | A blocked rotation or a lost share stops no round, and the share is replaced. | P4; a header with `key_lost` is invalid; the operator must be ready at the end. |
+| | Old shares and the first `share.key` are erased, also from `share_copy_directory`. | The fault script lists those files at the end. |
+| Rosters | The chain of rosters is valid, complete and the same everywhere. | Every operator's `/v1/amendments` is verified after each round, with the approvals and each header's `configuration_hash`. |
+| | Every signature belongs to the roster of its round or label. | Receipts, headers, decisions and mix records are verified under that roster alone. Only its operators count towards P4. |
+| | The operator that leaves need not run, and afterwards serves its rounds and the change. | It is down while the new key is made. At the end it must serve both. |
+| | A newcomer fetches the earlier rounds. | At the end it must serve all headers, inputs, outputs and lookups. |
+| | Wallets and auditors follow with the first network file. | `encrypt`, `verify`, the monitor and the ledger get only that file. The ledger keeps no roster across its restarts. |
+| Thresholds | A supermajority's receipts and headers have its quorum. | The same checks, on a change from 3 of 4 to 4 of 5 |
+| Payouts | Each published withdrawal is paid once, each other charge is refunded once, and none is both. Equal payloads are separate payments. | The ledger's entries must equal those that follow from the tool's own record. Two workers share one SQLite store, and each is killed after 0 to 3 rounds. |
+| | A signature implies a charge, and a repeated request debits nothing. | The back end is killed once in each label, and gets the last request again. Each signed submission has one debit. |
+| | The loop retries through outages. | A worker that exits by itself is a violation. |
+
+| Not checked | Why not |
+|---|---|
+| A leaked share opens only its epoch; workers store no secret; erasure reaches the disk's blocks | No response depends on them. |
+| A submission under a stale key is refused | `petrel encrypt` refuses to make one, and the tool has no group arithmetic. |
+| Five lost shares; a supermajority against malicious operators; a retired roster that signs another history | They need an administrator, or lying operators. |
+| Admission by capacity; 6,000,000 rows within 180 s | The tool holds its record in memory, and these runs are far below the capacity. [Performance](../docs/performance.md) has rounds of that size, which `petrel loadgen` checks. |
+| Removing a worker; full disks | [An earlier check](reviews/pool-promises.md) and [the soak test](worker-loss.md) inject them. |
+| Buckets, tokens, issuers' shares of a round, verifier pools, PostgreSQL, purging and the TypeScript worker | They are outside this workload. |
 
 ## Mistakes in the recorder
 
@@ -85,9 +118,9 @@ round's outputs are, as a multiset, the payloads of its input IDs. Both lists mu
   from an empty disk. It now requests the round that the operator served earlier.
 - After the change to format 2, the check for repeated points still looked for files named `*-list.bin`. It matched none, and compared
   the submissions only with each other.
-- **Not fixed:** a paused operator can be reported for slow replies. One loop sends the `/readyz` probes and the three requests that check for lost rounds. If a pause
-  begins during those requests, their timeouts keep the loop from probing for up to 12 s, so no failed probe excuses the pause. We infer this from the code and from three of the pauses in the last two runs below.
-  The probes need a loop of their own. That removes reports, so we did not change it during the runs that it would have improved.
+- A paused operator could be reported for slow replies, because one loop sent the `/readyz` probes and the requests that check for lost rounds. That explains three pauses in the runs of 0.3.0.
+  The probes [now have their own loop](bugs/promise-checker-gaps.md). In the runs of 0.5.0, no pause was reported.
+- A label that the back end had signed only in part, and just before its cutoff, was reported for lacking `awaiting_submissions`. Its 49 submissions went out after the cutoff, and were refused. That check now needs a whole label.
 
 ## Results
 

@@ -135,7 +135,8 @@ func (r *record) checkMinimum(label int) {
 		}
 	}
 	isClosed := label+1 < len(r.rounds) && r.rounds[label+1].content != nil
-	if isClosed && !hasAwaited && round.sentCount > 0 && round.sentCount < minimum && round.countReceipts() == 0 && r.isEveryOperatorReady(label) {
+	isWhole := round.sentCount >= len(round.submissions) // Otherwise the back end was late, and the rest went out after the cutoff.
+	if isClosed && isWhole && !hasAwaited && round.sentCount > 0 && round.sentCount < minimum && round.countReceipts() == 0 && r.isEveryOperatorReady(label) {
 		r.addViolation("awaiting", "label %d has %d submissions, and no refusal said awaiting_submissions", label, round.sentCount)
 	}
 }

@@ -186,6 +186,11 @@ func TestBrokenRecordNamesItsPromise(t *testing.T) {
 		{"awaiting another minimum", "awaiting", func(r *record) { addAwaiting(r, problem{Code: "overloaded", MinRoundSize: 2}) }},
 		{"awaiting at the minimum", "awaiting", func(r *record) { addAwaiting(r, problem{Code: "overloaded", SubmissionCount: 1, MinRoundSize: 1}) }},
 		{"small label without the reason", "P6 awaiting", func(r *record) { r.network.MinRoundSize, r.rounds[2].sentCount = 2, 1 }},
+		{"label that the back end has cut short", "P6", func(r *record) {
+			r.network.MinRoundSize, r.rounds[2].sentCount = 2, 1
+			r.addSubmission(submissionID{7: 2, 8: 1}, derivePayload(firstID))
+			r.addSubmission(submissionID{7: 2, 8: 2}, derivePayload(firstID))
+		}},
 		{"one decision with both kinds of commit", "", func(r *record) {
 			r.addDecision(1, 1, signDecision(commitStatement, []int{1, 2}, 1, 3))
 			r.addDecision(2, 1, signDecision(earlyCommitStatement, []int{1, 2}, 1, 2, 3))
