@@ -68,7 +68,7 @@ func newStoredBody(data, encodedIDs []byte, candidates []*candidate) storedBody 
 // batchCandidates returns once each of candidates has a batch or a problem. It overwrites candidates.
 func (v *verifier) batchCandidates(ctx context.Context, candidates []*candidate, isRebatch bool) {
 	startTime := time.Now()
-	for isVerified := isRebatch; len(candidates) > 0; isVerified = true {
+	for isVerified := isRebatch || isVerifiedByWorker(ctx); len(candidates) > 0; isVerified = true {
 		queued := &request{ctx: ctx, startTime: startTime, isRebatch: isRebatch, isVerified: isVerified}
 		v.runRequest(queued, candidates)
 		// The batcher's interval separates the attempts.
@@ -110,6 +110,9 @@ func (v *verifier) verifyRequests(requests []*request) (store func()) {
 	byLabel := map[uint64][]*candidate{}
 	var repeated []*candidate
 	for _, c := range candidates {
+		if c.problem == nil && c.isCopy {
+			c.problem = problemValidCopy
+		}
 		if c.problem != nil {
 			continue
 		}
@@ -147,7 +150,7 @@ func (s screening) refuseCandidates(candidates []*candidate) []*candidate {
 	}
 	for index, c := range candidates {
 		switch label := s.Labels[c.id.Label]; {
-		case c.problem != nil || isKnown[index]:
+		case c.problem != nil || isKnown[index] || c.isCopy:
 		case label.Capacity == 0:
 			c.problem = label.Problem
 		case label.checkShare(c.issuerNumber, 0) == problemShareFull:

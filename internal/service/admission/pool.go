@@ -168,7 +168,7 @@ func (s *Service) submitForwarded(ctx context.Context, request forwardedRequest)
 	if filter == nil {
 		return repeatProblem(problemRecovering, len(request.Submissions)), nil
 	}
-	ctx, cancel := context.WithTimeoutCause(context.WithValue(ctx, forwardedClientKey{}, request.ClientKey), request.Timeout, errReplyTimeout)
+	ctx, cancel := context.WithTimeoutCause(context.WithValue(ctx, forwardingKey{}, request.Forwarding), request.Timeout, errReplyTimeout)
 	defer cancel()
 	return filter.Submit(ctx, request.Submissions), nil
 }

@@ -117,8 +117,15 @@ type acksResult struct {
 	Problem *wire.Problem
 }
 
+// forwarding is what a worker knows about a request.
+type forwarding struct {
+	ClientKey string
+	// IsVerified says that all of its submissions are valid.
+	IsVerified bool
+}
+
 type forwardedRequest struct {
-	ClientKey   string
+	Forwarding  forwarding
 	Submissions [][]byte
 	Timeout     time.Duration
 }

@@ -103,12 +103,17 @@ type requestClass struct {
 	isBatch   bool
 }
 
-// forwardedClientKey is the context key for the client of a request that a worker has forwarded.
-type forwardedClientKey struct{}
+// forwardingKey is the context key for the forwarding of a request that comes from a worker.
+type forwardingKey struct{}
+
+func isVerifiedByWorker(ctx context.Context) bool {
+	forwarded, _ := ctx.Value(forwardingKey{}).(forwarding)
+	return forwarded.IsVerified
+}
 
 func (v *verifier) identifyClient(ctx context.Context) string {
-	if clientKey, isForwarded := ctx.Value(forwardedClientKey{}).(string); isForwarded {
-		return clientKey
+	if forwarded, isForwarded := ctx.Value(forwardingKey{}).(forwarding); isForwarded {
+		return forwarded.ClientKey
 	}
 	return v.getClientKey(ctx)
 }

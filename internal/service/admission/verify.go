@@ -29,6 +29,8 @@ type candidate struct {
 	hasIssuerNumber bool
 	// These are those of its request, and are set during a pass.
 	isRebatch, isVerified bool
+	// isCopy is set on a worker, during a pass, if the coordinator knows the ID.
+	isCopy bool
 }
 
 func newCandidate(submission *protocol.Submission, id protocol.SubmissionID) *candidate {

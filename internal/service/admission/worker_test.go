@@ -136,6 +136,33 @@ func TestWorkersGiveReceiptsAndAddNoCopy(t *testing.T) {
 	}
 }
 
+func TestOnlyTheWorkerVerifiesACopy(t *testing.T) {
+	c := newCluster(t, 3)
+	c.getNode(1).health.Store(&Health{HasQuorum: true, MaxRowCount: 10}) // A copy needs no capacity.
+	p, submissions := c.startPool(c.openDisks(2)...), c.network.GenerateSubmissions(1, 10)
+	c.submitToWorker(p.workers[0], submissions...)
+	requests := make(chan forwardedRequest, 1)
+	forwardMethod.Handle(p.coordinator.Mux, func(ctx context.Context, request forwardedRequest) ([]wire.SubmitResult, error) {
+		requests <- request
+		return c.getNode(1).submitForwarded(ctx, request)
+	})
+	corrupt := flipBit(submissions[0], signatureOffset)
+	if counts, _ := c.submitToWorker(p.workers[1], append(submissions, corrupt)...); counts[codeReceipt] != 10 || counts[wire.CodeUnauthorized] != 1 {
+		t.Errorf("results %v, expected 10 receipts and one refusal", counts)
+	}
+	request := <-requests
+	if len(request.Submissions) != 10 || !request.Forwarding.IsVerified {
+		t.Errorf("%d submissions are forwarded with %+v, expected the 10 valid ones as verified", len(request.Submissions), request.Forwarding)
+	}
+	// Only a coordinator that verifies can refuse the corrupt copy.
+	for _, isVerified := range []bool{true, false} {
+		request.Submissions, request.Forwarding.IsVerified = [][]byte{corrupt[:]}, isVerified
+		if result := cryptotest.Must(c.getNode(1).submitForwarded(t.Context(), request))[0]; (result.Receipt != nil) != isVerified {
+			t.Errorf("problem %v with IsVerified %t", result.Problem, isVerified)
+		}
+	}
+}
+
 // A lookup that took its failure for "new" would batch the copy again.
 func TestFailedLookupBatchesNothing(t *testing.T) {
 	c := newCluster(t, 3)

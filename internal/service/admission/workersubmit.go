@@ -14,14 +14,20 @@ import (
 )
 
 // A worker batches new submissions itself, so that their bytes and receipts never cross the coordinator's
-// link. It forwards copies and other rare cases whole, and Service.Submit answers them.
+// link. It forwards copies and other rare cases whole, and Service.Submit answers them. It verifies a copy
+// first: clients send copies when receipts are slow, and those of a whole pool would slow its coordinator further.
 
 var (
 	// ProblemNoLayout is the refusal of a worker that is in no layout.
 	ProblemNoLayout = wire.NewProblem(wire.CodeRecovering, "this worker is not connected to its operator's pool")
-	// problemForwarded never leaves Worker.Submit.
+	// problemForwarded and problemValidCopy never leave Worker.Submit.
 	problemForwarded = wire.NewProblem(wire.CodeOverloaded, "the coordinator decides")
+	problemValidCopy = wire.NewProblem(wire.CodeOverloaded, "the coordinator has the receipt")
 )
+
+func (c *candidate) isForwarded() bool {
+	return c.problem == problemForwarded || c.problem == problemValidCopy
+}
 
 // Submit is that of the Service.
 func (w *Worker) Submit(ctx context.Context, submissions [][]byte) []wire.SubmitResult {
@@ -45,7 +51,7 @@ func (w *Worker) Submit(ctx context.Context, submissions [][]byte) []wire.Submit
 	for i, c := range candidates {
 		if c.problem == nil {
 			results[i] = c.parcel.waitForResult(replyCtx, c)
-		} else if c.problem != problemForwarded {
+		} else if !c.isForwarded() {
 			results[i].Problem = c.problem
 		}
 	}
@@ -68,12 +74,14 @@ func (p *parcel) waitForResult(ctx context.Context, c *candidate) wire.SubmitRes
 	return wire.SubmitResult{Receipt: new(roundrecord.NewReceipt(c.id, p.header, p.tree, c.entry.index, p.result.Acks))}
 }
 
-// forwardCandidates sets the results of the candidates with problemForwarded.
+// forwardCandidates sets the results of the forwarded candidates.
 func (w *Worker) forwardCandidates(ctx context.Context, deadline time.Time, candidates []*candidate, results []wire.SubmitResult) {
 	var indexes []int
 	var submissions [][]byte
+	isVerified := true
 	for i, c := range candidates {
-		if c.problem == problemForwarded {
+		if c.isForwarded() {
+			isVerified = isVerified && c.problem == problemValidCopy
 			// A cancelled call may still be sending, and Submit keeps no reference to its argument.
 			indexes, submissions = append(indexes, i), append(submissions, slices.Clone(c.submission[:]))
 		}
@@ -82,7 +90,8 @@ func (w *Worker) forwardCandidates(ctx context.Context, deadline time.Time, cand
 		return
 	}
 	// The call outlasts ctx if the coordinator is slow or paused.
-	request, responses := forwardedRequest{w.identifyClient(ctx), submissions, time.Until(deadline)}, make(chan []wire.SubmitResult, 1)
+	request := forwardedRequest{forwarding{w.identifyClient(ctx), isVerified}, submissions, time.Until(deadline)}
+	responses := make(chan []wire.SubmitResult, 1)
 	go func() {
 		forwarded, err := forwardMethod.Call(ctx, w.layout.Coordinator, request)
 		if err != nil {
@@ -121,24 +130,24 @@ func (w *Worker) screenCandidates(candidates []*candidate) screening {
 		return screening{}
 	}
 	window, isCongested := w.window.Load(), w.config.IsLinkCongested()
+	for _, index := range screened.KnownIndexes {
+		unscreened[index].isCopy = true
+	}
 	for _, c := range candidates {
 		switch {
 		case screened.IsFiltered:
 			c.problem = problemForwarded
-		case screened.Labels[c.id.Label].Capacity == 0:
-		case isCongested:
+		case !c.isCopy && screened.Labels[c.id.Label].Capacity == 0:
+		case !c.isCopy && isCongested:
 			c.problem = problemBackedUp
 		case window == nil || !window.CanStore(c.id.Label): // The label's settings may not be final here yet.
 			c.problem = problemForwarded
 		}
 	}
-	for _, index := range screened.KnownIndexes {
-		unscreened[index].problem = problemForwarded
-	}
 	return screening{Labels: screened.Labels}
 }
 
-// A worker has no index, and has forwarded the IDs that the coordinator knows.
+// A worker has no index, and forwards the IDs that the coordinator knows.
 func (w *Worker) findEntry(protocol.SubmissionID) entry { return entry{} }
 func (w *Worker) canRebatch(protocol.BatchHeader) bool  { return false }
 
