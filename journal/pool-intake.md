@@ -132,7 +132,7 @@ That build also has every other change since the release, and the noise exceeds 
 
 - Nothing here has run on separate machines, so the link times above are calculated, and 100,000 submissions a second are not measured.
 - In a label with a flood, replies to fetches and uncached batches pass through the coordinator.
-- A flood of copies at the workers loads the coordinator as it would a single process.
+- A flood of copies at the workers still reaches the coordinator, which [no longer verifies them](pool-scaling.md#retries).
 - The link scheduler does not see the backlog of batches that go to workers. Only the lane's wait for acks then makes an entry refuse.
 - If a worker fails between a header's sync and its broadcast, peers fetch that batch, which stalls the lane for up to a second. The second holder does not send it.
 - Workers serve no TLS.
