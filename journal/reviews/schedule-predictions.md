@@ -32,3 +32,24 @@ The healthy round starts 11 or 12 jobs for nine stages, so "started" exceeds eve
 - **A stage needs its predecessor's whole list.** In A the list was still on its way, so no successor had signed. The reader counted their shuffles twice.
 - **"At once" means after verification.** In C the wrong proof showed 3 s after the last stage, and all proofs were then made again.
 - **No worked example** of a crash or a slow link gave a total to compare with.
+
+## A second reader
+
+Another model that knew only `docs/design/schedule.md` at 54dfeb17 wrote down four predictions for cases that the page does not spell out, and then replayed them with `TestReplayPlan`, seeds 1 to 3.
+The setting is the same as above. The healthy round took 2.6 to 2.7 s, and its ring was 2, 3, 1, 4, 5, 6, 7, 8, 9.
+
+| Case | Prediction | Result | Verdict |
+|---|---|---|---|
+| D. Position 3 freezes 50 ms before it would sign, while it sends its list. | All eight accuse it after one stall timeout. Positions 4 to 9 start again, and eight stages are signed. About 3.3 s. | The same. It is excluded at 0.9 to 1.0 s. 3.3 to 3.4 s. | Right |
+| E. Position 5 crashes when exactly two peers have its proof. | Nobody accuses it, and nothing is repeated. The others fetch the proof from the two. About 3.1 s. | The others fetch the proof, and the chain of nine is decrypted. But the six that lack the proof accuse it after one stall timeout, so it is excluded at 2.0 to 2.1 s, and positions 6 to 9 sign second stages that are never proved. 3.1 s. | Right time and chain. **Wrong about the exclusion and the repeated shuffles.** |
+| F. Position 5 corrupts the last list as it relays that to position 6. | Position 6 changes its source. Nobody is accused, and nothing is shuffled again. Under 3.2 s. | Nobody is accused. Position 6 notices at the end of the file, and fetches all of it from the origin. Positions 7 and 8 have received the wrong bytes through it, and each starts again too, one after another. 3.7 s. | Right about blame. **0.5 s too short.** |
+| G. Position 5 corrupts its own list, only for its successor. | One accusation, and a complaint. Nobody is excluded. About 4.2 s. | The same. Nine stages are signed. 3.8 s. | Right, and 0.4 s too long |
+
+The plans are `{"Kind":"freeze","Actors":"1","Round":1,"Start":0.465}` for D with seed 1, a `crash` of operator 5 at 1.596 s for E, and `alterUploads` by the liar 5 against operator 6 with the subjects `honestFiles` and `list` for F and G.
+The first trial of E took its crash times from a plan without faults. That plan sends its burst to other operators, so with one seed no peer had the proof yet, and the round took 4.2 s. The times of E come from a plan with the same crash after the round.
+
+The page left three things unclear:
+
+- **"Nobody needs a peer whose proof it can get"** reads as "nobody accuses it". At 60,000 rows, only an operator that already holds the proof refrains, and only until four others have accused.
+- **Which files are relayed, and along which path.** The page does not say that the last list travels around the ring, so it does not show that wrong bytes spread to the later operators.
+- **"The next source continues from there"** holds only for a download that starts after the signature. A file that streamed before it is fetched again from its first byte.
