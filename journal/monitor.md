@@ -24,7 +24,7 @@ Only the chosen design was built. The others were rejected by reasoning, so they
 
 ## Measurements
 
-[docs/auditing.md](../docs/performance.md#auditing) has the table. With 80 ms before each response, 100 empty rounds take 3.1 s, where `verify --from 1` takes 25.4 s. That command
+[docs/auditing.md](../docs/performance-clients.md#auditing) has the table. With 80 ms before each response, 100 empty rounds take 3.1 s, where `verify --from 1` takes 25.4 s. That command
 needs three round trips for each round, in series. The monitor fetches 16 headers and verifies 8 small rounds at a time: 7 + 2 × 13 round trips are 2.6 s. The two were not timed apart.
 At 60,000 inputs both run the same code; the monitor always ran second, which may explain its 0.3 s.
 

@@ -45,7 +45,8 @@ async function serveRequests(processIndex) {
   await Promise.all(Array.from({ length: Math.ceil(callerCount / processCount) }, async () => {
     for (const [index, unsigned] of queue) {
       const requestStart = requestRate > 0 ? start + (1000 * index * processCount) / requestRate : performance.now();
-      if (requestStart > performance.now()) await setTimeout(requestStart - performance.now());
+      const delayMs = requestStart - performance.now();
+      if (delayMs > 0) await setTimeout(delayMs);
       const signed = await issuer.authorize(unsigned, networkId);
       const id = (await client.findNetwork(networkId)).getSubmissionId(signed);
       await charger.addCharge({ networkId, id, account: accounts[index], withdrawalKey: `order-${index}` });
