@@ -85,6 +85,47 @@ Two sets of figures stood only in the user pages, without their commits. On the 
 
 A script listed the terms in backticks that the old pages had and the new ones lacked. Reading that list brought back six names that a reader would search for, such as `ErrStillPublishing`. Another looked up each remaining term in the source, and found no stale one. The defaults, the API's and the proxy's limits and the alerts' thresholds were compared with `--help`, the constants and `deploy/`. That found one false sentence: `monitoring.md` said that every unready operator refuses submissions, but one without its key share takes them. Behaviour that needs a fault to show was not run again.
 
+## The second reading
+
+Another model compared each rewritten page with its text at 0bf8c9cc, and with the list of the promises of release 0.3.0. A fact counted as kept if it stood on a user page, in `--help`, in a doc comment of a public call, or, for an exact rule, on a design page.
+It compared the texts by reading, and looked at the code and the help texts where they differed. It ran no procedure again.
+
+The script of the second pass had looked only for names in backticks. Most of the losses were clauses without such a name, so it could not find them. Restoring them took about 600 words.
+
+| Kind | What was restored |
+|---|---|
+| Promises that no page or help text held any more | The input formats; that three commands refuse a wrong issuer key; that `submit` saves nothing without a quorum; the limit of 16 MiB for a fork report; mode 0600 of keys, that only `key decrypt` writes one in the clear, and that a passphrase change can be rerun; the limit on the genesis time; `submission_id` in errors; the explorer's *Overdue*; that a slow mirror blocks no payout worker; when `createRoundVerifier` throws; that the monitor repeats a saved fork; that another network's directory and draft are refused, and its `share.key` is kept |
+| Money | A deleted state file makes `submit` publish twice. A used withdrawal name buys nothing. A deleted charge frees its withdrawal key. A refused submission can still be published. A stolen issuer key works until its revocation applies. `payout.Abandon` is the way to leave a successor whose file the wallet lacks. A token's debit and payment run inside the store's transaction. |
+| Privacy | A minimum of 1 hides nobody. `encrypt` does contact the operators about an unknown issuer key. `--signatures-only` also turns off the check of issuers. |
+| Operation | After a passphrase change, the credential must change too. `move-archive` stores the bucket's credentials on disk. A certificate in a systemd credential needs a restart. `max_round_size` is at most 16,777,216. |
+
+These sentences were false or misleading:
+
+| Page | Fault | Since |
+|---|---|---|
+| `cli.md` | The row for `issuer authorize` could be read as: with a connection, it misses revocations. | The second pass |
+| `monitoring.md` | Every unready operator but one was said to refuse submissions. One whose peers cannot reach each other takes them. | The second pass |
+| `network-changes.md` | A client was said to learn new addresses from any operator. It needs an address that it knows. | The second pass |
+| `cli.md` | The failure classes of `verify --json` lacked `fork`. | Earlier |
+| `spec.md` | A hint's weights were said to index memory. They are summed in constant time, as `spec-shuffle.md` and the code say. | Earlier |
+| `spec-key-epochs.md` | A stale key was said to cost only a refusal, but `security.md` describes how it can expose a payload. | Earlier |
+| `design/simulation.md` | Three families had the limit "the same", below rows that were inserted later. So they seemed to allow 180 s, and not 45 s from the decision. | Earlier |
+| `design/architecture.md` | The rule on imports did not hold for `client/wire`, which seven lower packages import. | Earlier |
+
+The design pages were then rewritten, except those on the schedule, the delay bound and the link. The architecture lost its list of all packages, for which `go list` prints the doc comments. Tables whose cells had become paragraphs are now prose or lists. The client's lesser retry rules are left to the code, and the definition of a range to the specification.
+
+| Words, by `wc -w` | Before (54dfeb17) | After |
+|---|---|---|
+| `design/architecture.md` | 1,802 | 1,103 |
+| `design/requests.md` | 1,469 | 1,042 |
+| `design/pools.md` | 1,590 | 1,287 |
+| All 14 design pages of this pass | 13,369 | 11,665 |
+| The user pages of `docs/`, without performance, testing, upgrading and known issues | 27,136 | 27,744 |
+| Specification | 20,317 | 20,318 |
+| All of `docs/`, with other changes of that hour | 73,894 | 72,901 |
+
+**The whole is still 22% longer than in 0.4.0,** which had 59,646 words. The restored facts took back a third of the cut, and a rule with its reason is often longer than the table cell that it replaces. The specification repeats little, and its rules for the releases before 0.3.0 must stay for old transcripts.
+
 ## Code for older programs
 
 A search for release numbers, "earlier", "older", "legacy" and the peer protocol's version found nothing left to delete:

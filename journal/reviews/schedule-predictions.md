@@ -35,7 +35,7 @@ The healthy round starts 11 or 12 jobs for nine stages, so "started" exceeds eve
 
 ## A second reader
 
-Another model that knew only `docs/design/schedule.md` at 54dfeb17 wrote down four predictions for cases that the page does not spell out, and then replayed them with `TestReplayPlan`, seeds 1 to 3.
+Another model that knew only `docs/design/schedule.md`, as of d9da5120, wrote down four predictions for cases that the page does not spell out, and then replayed them with `TestReplayPlan`, seeds 1 to 3.
 The setting is the same as above. The healthy round took 2.6 to 2.7 s, and its ring was 2, 3, 1, 4, 5, 6, 7, 8, 9.
 
 | Case | Prediction | Result | Verdict |
