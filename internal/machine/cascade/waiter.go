@@ -32,9 +32,17 @@ func (w *waiter) awaitStage() {
 	if sender != nil {
 		w.disputes.Detect(sender, receiver, w.delays.GetCharge(receiver) > w.timing.GetImplicitComplaintCharge())
 	}
-	if !w.disputes.IsDisputed(sender) || w.planPublication(sender, receiver) {
-		w.awaitComputation(receiver, a.Lists[position].Scope, w.timing.Step)
+	scope, allowance := a.Lists[position].Scope, w.timing.Step
+	switch {
+	case !w.disputes.IsDisputed(sender):
+	case !w.awaitList(sender, sender.Operator, receiver):
+		return
+	case w.skipsDecoding(sender, receiver):
+		allowance += w.timing.Step / 2 // An honest receiver's budget counts on the time of that decoding.
+	case !w.planDecoding(sender):
+		return
 	}
+	w.awaitComputation(receiver, scope, allowance)
 }
 
 // awaitComputation waits for a stage or a proof.
@@ -51,16 +59,16 @@ func (w *waiter) isExcused(peer int) bool {
 		!w.timing.IsLate && !w.silences.GetUnreachable().Contains(peer)
 }
 
-// planPublication reports whether the list of sender is held, and decodes. Decoding a costly list occupies
-// one machine for several steps, so it waits until receiver has found that list invalid.
-func (w *waiter) planPublication(sender *recordlog.LinkedStage, receiver int) bool {
-	if !w.awaitList(sender, sender.Operator, receiver) {
-		return false
-	}
-	list, status := sender.GetFile(job.ListFile), w.statuses.GetStatus(receiver)
-	if w.timing.Step >= sources.MinCostlyTransfer && (status.Complaint != sender.StageID || !status.IsListInvalid) {
-		return true
-	}
+// skipsDecoding is true for a costly list of sender that receiver has not found invalid. Decoding it would
+// occupy one machine of a pool for several steps.
+func (w *waiter) skipsDecoding(sender *recordlog.LinkedStage, receiver int) bool {
+	status := w.statuses.GetStatus(receiver)
+	return w.timing.Step >= sources.MinCostlyTransfer && (status.Complaint != sender.StageID || !status.IsListInvalid)
+}
+
+// planDecoding reports whether the list of sender, which is held, decodes.
+func (w *waiter) planDecoding(sender *recordlog.LinkedStage) bool {
+	list := sender.GetFile(job.ListFile)
 	return w.work.PlanEvidence(list, sender.Operator, []job.File{list}, func() roundrecord.Evidence {
 		return roundrecord.NewBadListEvidence(sender.Record)
 	})

@@ -66,7 +66,8 @@ func (l *Downloader) AdvanceTime(unreachable, excluded machine.OperatorSet) {
 	}
 	unreachable.Add(l.Env.Self)
 	l.selector.Advance(l.Env.Uptime, sources.Timing{Transfer: t.Step, Queue: t.GetQueueTime(), Stall: t.Stall,
-		ListCopy: t.GetBroadcastTime(1), ListBroadcast: t.GetBroadcastTime(copyCount), IsLate: t.IsLate},
+		ListCopy: t.GetBroadcastTime(1), ListBroadcast: t.GetBroadcastTime(copyCount), IsLate: t.IsLate,
+		MaxFaultCount: t.MaxFaultCount},
 		unreachable, excluded)
 }
 

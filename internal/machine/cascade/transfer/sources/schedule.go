@@ -18,6 +18,8 @@ type Timing struct {
 	ListCopy, ListBroadcast time.Duration
 	// Stall is the total delay after which a source has failed.
 	Stall time.Duration
+	// MaxFaultCount is the number of sources that can be malicious.
+	MaxFaultCount int
 	// IsLate leaves no source a second turn with a file.
 	IsLate bool
 }
@@ -76,13 +78,14 @@ func (s *Selector[File]) isCostlyInput(d *download) bool {
 
 // extendSchedule keeps the source of a costly input on schedule while that sends steadily, at the rate of a broadcast
 // or more. The receiver may itself be the slow end. Another source would then be no faster, and costs new connections.
-// The slack is one total for the round, because the peers charge it to this operator.
+// The slack is one Timing.Transfer for the whole round, because the peers charge it to this operator. With two, malicious
+// sources could spend its budget.
 func (s *Selector[File]) extendSchedule(d *download) {
 	if !s.isCostlyInput(d) || !d.isDue() || d.source == 0 || s.now > d.flowsUntil+s.timing.Transfer/2 ||
 		s.now > d.assigned.time+time.Duration((d.fraction-d.assigned.fraction)*float64(s.getBroadcastTime(d))) {
 		return
 	}
-	if extension := min(s.now-s.getSourceDeadline(d), maxSlackTransferCount*s.timing.Transfer-s.usedSlack); extension > 0 {
+	if extension := min(s.now-s.getSourceDeadline(d), s.timing.Transfer-s.usedSlack); extension > 0 {
 		d.slack, s.usedSlack = d.slack+extension, s.usedSlack+extension
 	}
 }
@@ -109,7 +112,9 @@ func (s *Selector[File]) isBehind(d *download, from start, isQueued bool, source
 func (s *Selector[File]) getDeadline(d *download, from start, isQueued bool, source int) time.Duration {
 	missing := 1 - from.fraction
 	allowed := max(d.fraction-from.fraction, missing/2) * float64(s.timing.Transfer)
-	if s.isCostlyInput(d) { // A turn that shrank with the missing part would end before its connections are up to speed.
+	// Once as many sources have failed as can be malicious, a further delay is probably the receiver's own.
+	// A turn that shrank with the missing part would then end before its connections are up to speed.
+	if s.isCostlyInput(d) && (s.GetFailedPeers()&^s.unreachable).Len() >= s.timing.MaxFaultCount {
 		allowed = max(allowed, float64(s.timing.Transfer)/2)
 	}
 	switch isListFromOrigin := d.IsList && source == d.Origin; {

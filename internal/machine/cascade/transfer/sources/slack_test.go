@@ -9,7 +9,7 @@ import (
 
 // largeTiming is that of 6,000,000 rows on pools of four workers.
 var largeTiming = Timing{Transfer: 7 * time.Second, Queue: 14 * time.Second, ListBroadcast: 37 * time.Second,
-	Stall: 375 * time.Millisecond}
+	Stall: 375 * time.Millisecond, MaxFaultCount: 4}
 
 var inputRequest = Request{Hash: protocol.Hash{1}, Origin: 2, Holders: []int{3, 4, 5, 6, 7, 8, 9}, IsList: true}
 
@@ -37,7 +37,7 @@ func fetchInput(s *Selector[string], file string, getListTime func(source int, f
 }
 
 func TestSlowReceiverRarelyChangesItsSource(t *testing.T) {
-	for listTime, maxSourceCount := range map[time.Duration]int{8 * time.Second: 1, 20 * time.Second: 1, 24 * time.Second: 3} {
+	for listTime, maxSourceCount := range map[time.Duration]int{8 * time.Second: 1, 13 * time.Second: 1, 24 * time.Second: 7} {
 		duration, sourceCount := fetchInput(New[string](9), "list", func(int, float64) time.Duration { return listTime })
 		t.Logf("listTime %v: %v, %d sources", listTime, duration, sourceCount)
 		if sourceCount > maxSourceCount {
@@ -64,8 +64,8 @@ func TestSourceThatStopsOrTricklesGetsNoSlack(t *testing.T) {
 			}
 			return largeTiming.Transfer / 2
 		})
-		if sourceCount != 2 || s.usedSlack != 0 {
-			t.Errorf("%s: %d sources and usedSlack %v, expected 2 and 0", name, sourceCount, s.usedSlack)
+		if sourceCount == 1 || s.usedSlack != 0 {
+			t.Errorf("%s: %d sources and usedSlack %v, expected a change of source and 0", name, sourceCount, s.usedSlack)
 		}
 	}
 }

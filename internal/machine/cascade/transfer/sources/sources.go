@@ -20,9 +20,6 @@ const (
 	wrongContentDelay = time.Minute
 	// MinCostlyTransfer is the Timing.Transfer from which direct copies of a list cost more than waiting for relays.
 	MinCostlyTransfer = time.Second
-	// maxSlackTransferCount limits Selector.usedSlack, in units of Timing.Transfer. Four malicious sources can waste
-	// two more, and the transfer takes one, which an honest shuffler's allowance and budget cover together.
-	maxSlackTransferCount = 2
 )
 
 // State is all that the planner learns of a download.
