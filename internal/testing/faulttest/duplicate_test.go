@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -36,10 +37,12 @@ func (c *Cluster) expectRefusedDuplicate(expected error, flags ...string) {
 	}
 }
 
-func (c *Cluster) expectDuplicateMetric(operator int) {
+// expectDuplicateMetric requires one of observers to count a refused duplicate of operator.
+func (c *Cluster) expectDuplicateMetric(operator int, observers ...int) {
 	c.T.Helper()
-	if c.readMetrics(1)[fmt.Sprintf(`petrel_peer_twin_refusals_total{peer="operator-%d"}`, operator)] == 0 {
-		c.T.Error("the metrics of operator 1 count no refusal of a duplicate")
+	name := fmt.Sprintf(`petrel_peer_twin_refusals_total{peer="operator-%d"}`, operator)
+	if !slices.ContainsFunc(observers, func(observer int) bool { return c.readMetrics(observer)[name] > 0 }) {
+		c.T.Errorf("the metrics of operators %v count no refusal of a duplicate", observers)
 	}
 }
 
@@ -52,7 +55,7 @@ func TestDuplicateInstancesAreRefused(t *testing.T) {
 	c.expectRefusedDuplicate(store.ErrLocked, "--dir", c.GetOperatorDirectory(original))
 	c.expectRefusedDuplicate(transport.ErrDuplicateInstance, "--dir", copied)
 	c.expectRefusedDuplicate(transport.ErrDuplicateInstance, "--dir", copied, "--trust-data")
-	c.expectDuplicateMetric(original)
+	c.expectDuplicateMetric(original, 1)
 	c.waitForFullCascade()
 	load.Finish()
 	c.checkNoLoss(original)

@@ -109,7 +109,7 @@ func TestStolenIssuerAndIdentityKeysAreReplaced(t *testing.T) {
 
 	// The theft shows in the input of the alert PetrelDuplicateProcess, and stops the payout loop.
 	c.expectRefusedDuplicate(transport.ErrDuplicateInstance, "--dir", backup)
-	c.expectDuplicateMetric(stolen)
+	c.expectDuplicateMetric(stolen, 1, 2, 4, 5)
 	c.publishPayload(earlierPayload, c.IssuerKey, store)
 	thiefRound := c.publishPayload(thiefPayload, c.IssuerKey, nil)
 	expectPayouts(payout.Options{}, thiefRound, payout.ErrUnchargedInput, earlierPayload)
