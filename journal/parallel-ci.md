@@ -99,3 +99,30 @@ but no experiment has removed the cost to confirm it. Profiles of one operator h
 caller above 0.2 s. The new tickers for usage samples, request load and downloads are the suspects. No code has changed.
 
 On 7f1d84b9, `make test` took **578 s** on eight cores, with compiled packages and no cached results, while other work used the other cores. The goal is 480 s. `test-compute` took 248 s of it, and the TypeScript tests 183 s.
+
+## Shortening `make test`
+
+That run used 3,250 CPU seconds, so no schedule could have taken less than 406 s on eight cores. Its timed suites took 390 s on two sets, and the TypeScript tests 183 s afterwards.
+
+We looked for cheaper forms first, and found none worth a change:
+
+| Guess | Measurement |
+|---|---|
+| The verifier's vectors repeat a costly setup. | The profile is flat: share proofs 18%, signatures 13%, shuffle proofs 13%, JSON 13%. Each case runs in three modes on purpose. |
+| Each S3 test waits for SeaweedFS to start. | The start takes 2.5 s of a test's 17. |
+| Node's compile cache speeds up the starts of `petrel-verify`. | 0.24 s became 0.21 s. |
+| `TestDamageIsRepairedAndNeverServed` is slow by itself. | It took 30 s in its package on a busy machine, and 6 s alone. |
+
+So the gain comes from the sample and the order. The later column is a fresh clone on four cores, where nothing is sharded, so only its CPU seconds compare well. Each is one run.
+
+| Change | CPU seconds before | After | Seconds before | After |
+|---|---|---|---|---|
+| A sixth of the portable build's packages, the fresh vectors and the emulated CPUs | 684 | 129 | Idle | Idle |
+| One of the six slowest TypeScript files, and the vectors at idle priority | 915 | 350 and 71 | 183 on eight cores | 166 on four |
+| The sample also in `cmd/petrel`, with three more slow tests | 198 | 107 | 137 | 65 |
+| A sample of the crashes of `client/payout` | 178 | 84 | 79 | 44 |
+| A sample of `tools/walletbench` | 20 | 2 | 24 | 1 |
+| All suites | 3,250 | 1,900 | 578 on eight cores | 743 on four |
+
+Node sorts its test files, so the two slowest, `verify-parity` and `verify-vectors`, had started last. The services had also come last in CI, and ended it alone. They now precede the short cluster packages.
+The default seed selects none of the three crash tests of `client/payout`, and one of the eight tests of `cmd/petrel` that call `StartCluster`. `.ci/run` has them all.

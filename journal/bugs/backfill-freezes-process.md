@@ -16,3 +16,19 @@ Status: fixed
 
 **Tests.** `replication.TestVerificationHasBackgroundPriorityAndOneWorkerDuringARound` and `parallel.TestWorkerLimitLeavesNoTaskOut`.
 The tester's script needs six cores and was not rerun. A copy scaled to three failed its overload check, so its longest collector pause of 0.01 s is only an indication.
+
+## A limit on the pause
+
+The first test required the normal priority, and its successor only the value 9. Neither measured the pause. `parallel.TestBackgroundLoopPausesItsProcessBriefly` runs a hashing loop and 20 collections
+on one core beside two busy processes. It limits the longest pause of a goroutine of normal priority to 375 ms, below the 0.4 s of silence that can leave an operator out of a round.
+It counts the pause in the CPU time of the two competitors, so other load and stolen time cannot fail it.
+
+| Nice value | Longest pause in three runs (ms) |
+|---|---|
+| 0 | 15, 16, 19 |
+| 9, as in the product | 67, 73, 84 |
+| 14 | 278, 288, 362 |
+| 19 | 816, 828, 840, which fails |
+
+We did not return the verification to the normal priority. An operator's own precomputation runs at nice 9 between all rounds, so its pauses would stay. A verification that overlaps a round would
+also take a whole core from the round's threads, which have nice values of 1 to 7. More competitors or more threads lengthen the pause: three cores with six competitors gave up to 350 ms.
