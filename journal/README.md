@@ -51,6 +51,9 @@ Each file in [bugs/](bugs) records one bug: its finder, symptom, cause, fix, cos
 | [failover](failover.md) | Leaving out a failed or slow operator sooner |
 | [schedule-principles](schedule-principles.md) | Rebuilding the schedule on five principles, and comparing it with 0.4.0 |
 | [large-round-failures](large-round-failures.md) | A withheld list, a lost proof, and an operator that is behind on batches |
+| [real-step](real-step.md) | Why the step was too long on real machines, and a slow receiver that blamed its sources |
+| [large-round-liars](large-round-liars.md) | Four liars, and four failures in turn, in large rounds |
+| [schedule-comparison](schedule-comparison.md) | The cause of each plan that is slower than with 0.4.0 |
 | [large-round-waits](large-round-waits.md) | Pauses, slow operators and pools in the schedule of a large round |
 | [false-withdrawals](false-withdrawals.md) | Why healthy operators left large rounds on real machines |
 | [verified-chunks](verified-chunks.md) | Blaming each wrong chunk on its source, and the bound that follows |

@@ -90,7 +90,7 @@ An operator that the diagnosis finds slow was also awaited for 2.5 s as if it ha
 ## The step on real machines
 
 In that real round, the diagnosis began 45 s after the last event. It waits for two list times, so the probes had measured about 40 MB/s, and the step was 22 s in place of the model's 7.3 s. That is inferred, since no log has the rate.
-Every allowance and budget was then three times as long. We did not raise the rate from the round's own transfers: a shorter step also makes receivers complain about a worker on a busy host, and we had no machines to weigh the two.
+Every allowance and budget was then three times as long. We did not raise the rate from the round's own transfers: a shorter step also makes receivers complain about a worker on a busy host, and we had no machines to weigh the two. [Both were changed later](real-step.md).
 
 ## A slow combiner
 
@@ -116,7 +116,7 @@ The shorter budget could let liars get an honest operator excluded. We ran 44 st
 Six plans became faster by over a tenth, and three slower. Two missed the deadline before, and two after. No bound covers liars at that size.
 
 The largest loss is from 109 s to over 180 s, with four liars that flood the links and withhold their lists. The diagnosis used to find three of them, and now finds none. Without the rule for stalled relays that plan takes 87 s.
-We kept the rule, because it saves 20 s against a single operator, whose time would otherwise be too near the deadline.
+We kept the rule, because it saves 20 s against a single operator, whose time would otherwise be too near the deadline. [That plan now takes 62 s](large-round-liars.md).
 
 **That sample missed a real regression.** A model that reviewed the change wrote a plan for it: three liars give their proofs only to the honest last shuffler and fall silent, and all four claim its offers.
 It then served their files before its own list, the list stalled, and the short budget excluded it. The last shuffler now serves no files of others with priority, and the short budget ends once an earlier attempt has five proofs.

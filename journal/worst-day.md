@@ -65,7 +65,7 @@ The first cascade ended at 22.8 s. The second shuffler's coordinator then paused
 
 **The other 35 s are open.** The next shuffler needed 39 s for its new shuffle, against 11.5 s after the killed worker. It left the origin of its input after 11 s, and then tried twelve sources, most for under 3 s. Every other operator
 fetched or checked that list for about 20 s, as in a dispute. The receiver had a worker with 33% stolen, and the origin one with 38%. So we suspect that a receiver which is slow itself blames its sources.
-We did not rule out the last changes to the schedule. Three operators also reported `storage_failed`, which we did not examine.
+We did not rule out the last changes to the schedule. Three operators also reported `storage_failed`, which we did not examine then. [The causes](real-step.md#the-round-of-131-s) were found later.
 
 ## R4, with smaller rounds
 
