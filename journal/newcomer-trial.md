@@ -21,7 +21,7 @@ Not run: `make test`, systemd, `useradd`, HTTPS, nginx, a container engine, and 
 
 | Stumble | Change |
 |---|---|
-| A mistyped `--peer-address` joins, and the worker is `active`. Each round then waited 4 s and left its operator out as `slow`. No log named the cause, and after a restart `status` showed nothing either. | Peers log `a peer's worker is unreachable`, once a minute for each operator, and the new alert `PetrelShufflesSkipped` fires at the operator itself too. The failure margin of `status` still counts it. A check in `worker join` was rejected: a worker behind NAT cannot dial itself, and it cannot see the others' firewalls. |
+| A mistyped `--peer-address` joins, and the worker is `active`. Each round then waited 4 s and left its operator out as `slow`. No log named the cause, and after a restart `status` showed nothing either. | Peers log `a peer's worker is unreachable`, once a minute for each operator, and the new alert `PetrelShufflesSkipped` fires at the operator itself too. [The failure margin had counted that operator,](bugs/margin-counts-unreachable-worker.md) and now omits it. A check in `worker join` was rejected: a worker behind NAT cannot dial itself, and it cannot see the others' firewalls. |
 | A healthy new pool reported itself as slow until its restart, in three of three pools. A self-test whose layout ended gave no result, so no later one started. | The [review of pools](reviews/release-pools.md) found and [fixed it](bugs/lost-worker-ends-self-tests.md) at the same time. |
 | `network inspect` did not show the key epoch, which the operators sign and cannot change. | It does. |
 | After the roster change, `status` still said that the amendment "applies if" a key is adopted. | It calls that amendment a proposal. |

@@ -48,6 +48,7 @@ type node struct {
 	health      *health.Monitor
 	reporter    *roundReporter
 	transport   *transport.Transport
+	peerWorkers bulk.ReachabilityMonitor
 	sender      Sender
 	batchLink   *batchlink.Sender
 	bodies      *batchstore.Locator
@@ -277,6 +278,7 @@ func (n *node) run(ctx context.Context) error {
 		n.transport.Start()
 		loops.Go(func() error { return n.followRoster(ctx) })
 		loops.Go(func() error { return n.exchange.Run(ctx) })
+		loops.Go(func() error { n.peerWorkers.Run(ctx, n.transport); return nil })
 	}
 	loops.Go(func() error {
 		return n.loop.Run(ctx, eventloop.Handlers{

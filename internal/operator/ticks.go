@@ -4,7 +4,6 @@ import (
 	"math"
 	"time"
 
-	"petrel.example/petrel/internal/machine"
 	"petrel.example/petrel/internal/machine/cascade/measurement"
 	"petrel.example/petrel/internal/machine/liveness"
 	"petrel.example/petrel/internal/machine/replica"
@@ -46,7 +45,7 @@ func (h *tickHandler) reportFaults(r *replica.Replica) {
 		r.SetMaxRowCount(min(capacity.MaxRowCount, workerBytesPerIndexByte*mixer.GetMaxRowCount()))
 	}
 	h.node.pool.SetRoundDiskBytes(h.node.health.EstimateRoundBytes(h.node.countDistinctRows()))
-	var undialable machine.OperatorSet
+	undialable := h.node.peerWorkers.GetUnreachablePeers()
 	for _, peer := range h.node.transport.GetPeerStatuses() {
 		if peer.HasFailedDial {
 			undialable.Add(peer.Index)
