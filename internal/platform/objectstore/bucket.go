@@ -55,7 +55,7 @@ func openBucket(location string, getenv func(string) string) (Store, error) {
 		Creds:      credentials.NewStaticV4(keyID, secretKey, getValue("AWS_SESSION_TOKEN")),
 		Secure:     endpoint.Scheme == "https",
 		Region:     cmp.Or(getValue("AWS_REGION"), getValue("AWS_DEFAULT_REGION")),
-		Transport:  newTransport(),
+		Transport:  bodyReleasingTransport{newTransport()},
 		MaxRetries: maxAttemptCount,
 	})
 	if err != nil {
