@@ -48,3 +48,8 @@ The runs alternated. The work only moves, so one machine gains nothing. The effe
 
 Three operators on six cores mixed 170,000 rows in 9.8 s with four workers each, and in 19.5 s with 16 (one run each, with `GOMAXPROCS=1`). That is the smallest round that uses 16 ranges.
 One operator's arithmetic took 13.2 and 15.4 CPU seconds, and everything else 6.1 and 17.3. So each further worker costs about a CPU second in such a round, mostly in system calls. A worker of R4 uses 200 for its rows.
+
+## The second question
+
+What do rounds and receipts of the release take on R1, against 0.4.0? And what do 16 workers cost against 4, and what has changed since 9907aaf, if the coordinator and the tunnel have cores enough?
+One machine has neither the links nor 72 cores, so this needs R1 and two machines for the load. Each operator's pool runs there as processes on its one machine. That keeps the links between operators real, and not the LAN.
