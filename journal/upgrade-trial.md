@@ -15,7 +15,7 @@ Nine operators of 0.4.0 held a ceremony in network namespaces, with rounds of 8 
 | The Go store gets the new ledger, with an outbox. The TypeScript ledger of 0.4.0 gets the new SDK. | Each store had 101 charges, 90 payments and 11 refunds. The payments were exactly the outputs, and all 90 receipts were honoured. The old Go worker then refused its store. The monitor, the mirror and `outputs` resumed from their directories. |
 | On copies of the stores, `abandon` of 0.4.0 without force, after round 21 | **It succeeded, and refunded 26 published submissions.** That store pays none of them, so no coin is doubled. [The entry on abandonment](bugs/abandon-healthy-network.md) has the cause, and the fix for later releases. |
 
-We had expected `abandon` to refuse, since the network was serving round 18 to it. Refusing the submissions of old devices from round 18 on would end the unpaid interval, but their bytes equal those of a new wallet.
+`TestPreviousReleaseFollowsRoundsUntilKeyEpochs` keeps the stop at the adopting round under test. We had expected `abandon` to refuse, since the network was serving round 18 to it. Refusing the submissions of old devices from round 18 on would end the unpaid interval, but their bytes equal those of a new wallet.
 
 ## The interface
 

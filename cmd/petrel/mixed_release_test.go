@@ -5,9 +5,11 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"petrel.example/petrel/internal/testing/clustertest"
+	"petrel.example/petrel/protocol"
 )
 
 // startPreviousRelease starts a command of release 0.4.0.
@@ -32,4 +34,21 @@ func TestKeyGenerationNamesAnOutdatedRelease(t *testing.T) {
 	first.WaitForOutput("protocol version")
 	outdated.Kill()
 	c.finishCeremony(first, second)
+}
+
+// docs/upgrading.md promises this message. Round 2 adopts key epochs.
+func TestPreviousReleaseFollowsRoundsUntilKeyEpochs(t *testing.T) {
+	t.Parallel()
+	cluster, s := startMockNetwork(t)
+	cluster.AddSubmissions(cluster.GenerateSubmissions(1, 1))
+	cluster.PublishRound()
+	cluster.AddSubmissions(cluster.GenerateSubmissions(2, 1))
+	cluster.PublishRound(protocol.KeyEpochMarker.Amendment())
+
+	previous := startPreviousRelease(t, s.listArguments("outputs --follow --round 1")...)
+	previous.WaitForExit(exitFailure)
+	log := string(previous.ReadLog())
+	if !strings.Contains(log, `"round":1,`) || strings.Contains(log, `"round":2,`) || !strings.Contains(log, "upgrade Petrel") {
+		t.Errorf("expected the output of round 1 alone, and a request to upgrade, in:\n%s", log)
+	}
 }
