@@ -176,6 +176,7 @@ Each file in [bugs/](bugs) records one bug: its finder, symptom, cause, fix, cos
 | [rosters](reviews/rosters.md) | Can a roster change tag a client, admit a forged roster or lose a receipt? |
 | [pool-promises](reviews/pool-promises.md) | Can a lost worker lose a receipt or cause a wrong answer? |
 | [release-pools](reviews/release-pools.md) | Do pools, admission by capacity and settlement in ranges keep the promises? |
+| [release-keys](reviews/release-keys.md) | Do key epochs, roster changes and the schedule keep the promises? |
 | Leads in [storage](reviews/leads-storage.md), [mixing](reviews/leads-mixing.md), [wallets](reviews/leads-wallet.md) and [audit tools](reviews/leads-audit.md) | Which suspected bugs of release 0.3.0 were real? |
 
 ## Replaced designs
