@@ -65,6 +65,10 @@ We had not seen that the decoding was part of the receiver's margin. The last ro
 
 **So a receiver below a third of its link now costs 3 to 6 s more** than with the long step. And an origin that trickles its list at a fifth of the rate costs 134 s in place of 128 s.
 
+**The same review found an exclusion that the base commit has too,** also at 60,000 rows. A liar streams wrong bytes before its signature, and its successor must fetch the list twice. Other liars then start a new attempt, in which it does so again.
+After one such mismatch, a shuffler now fetches its inputs only once they are signed, and so verifies each chunk. Doing that only for the same origin would let four liars take turns.
+The charge fell from 4.1 to 1.9 s at 60,000 rows, from 11.2 to 2.9 s at 250,000, and from 7.2 to 3.3 s in the plan above. That shuffler's hop is no longer pipelined in later attempts, but these rounds became 1 to 10 s faster.
+
 ## The probes
 
 Two real traces give the rate by the time of their diagnosis: 38 and 43 MB/s. So the 48 MiB of padding took about 1.2 s. At the 80% of the link to which they are paced, the bytes need 0.5 s.

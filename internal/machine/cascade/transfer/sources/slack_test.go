@@ -47,25 +47,27 @@ func TestSlowReceiverRarelyChangesItsSource(t *testing.T) {
 }
 
 func TestSourceThatStopsOrTricklesGetsNoSlack(t *testing.T) {
-	for name, getOriginTime := range map[string]func(fraction float64) time.Duration{
-		"no byte": func(float64) time.Duration { return 0 },
-		"trickle": func(float64) time.Duration { return 2 * largeTiming.ListBroadcast },
-		"all but the last bytes": func(fraction float64) time.Duration {
-			if fraction > 0.98 {
-				return 0
-			}
-			return time.Second
-		},
+	for name, test := range map[string]struct {
+		originTime          time.Duration // For a whole list.
+		maxFraction         float64
+		expectedSourceCount int
+	}{
+		"no byte": {0, 0, 2},
+		"trickle": {2 * largeTiming.ListBroadcast, 1, 2},
+		// The first holders get only the time for the rest, which is less than setupTime.
+		"all but the last bytes": {time.Second, 0.98, 4},
 	} {
 		s := New[string](9)
 		_, sourceCount := fetchInput(s, "list", func(source int, fraction float64) time.Duration {
-			if source == inputRequest.Origin {
-				return getOriginTime(fraction)
+			if source != inputRequest.Origin {
+				return largeTiming.Transfer / 2
+			} else if fraction > test.maxFraction {
+				return 0
 			}
-			return largeTiming.Transfer / 2
+			return test.originTime
 		})
-		if sourceCount == 1 || s.usedSlack != 0 {
-			t.Errorf("%s: %d sources and usedSlack %v, expected a change of source and 0", name, sourceCount, s.usedSlack)
+		if sourceCount != test.expectedSourceCount || s.usedSlack != 0 {
+			t.Errorf("%s: %d sources and usedSlack %v, expected %d and 0", name, sourceCount, s.usedSlack, test.expectedSourceCount)
 		}
 	}
 }

@@ -103,6 +103,9 @@ type Selector[File comparable] struct {
 	onceLost machine.OperatorSet
 	// usedSlack is the sum of all extensions by extendSchedule.
 	usedSlack time.Duration
+	// needsSignedInput is set once unverified bytes have spoiled this shuffler's input. The peers charge it the second
+	// download, so malicious predecessors could spend its budget by repeating that in each attempt.
+	needsSignedInput bool
 }
 
 // New returns a selector that has no downloads.
@@ -155,7 +158,7 @@ func (s *Selector[File]) Advance(now time.Duration, timing Timing, unreachable, 
 // ChooseSource returns the peer from which the incomplete file should be downloading now, or 0 for none.
 func (s *Selector[File]) ChooseSource(file File, request Request) int {
 	d := s.updateDownload(file, request)
-	if s.now < d.retryAt {
+	if s.now < d.retryAt || s.needsSignedInput && !d.IsBroadcast && d.Hash.IsZero() {
 		return 0
 	}
 	candidates := slices.Concat([]int{d.Relay, d.Origin}, s.listIdleHolders(d))
@@ -301,6 +304,7 @@ func (s *Selector[File]) ObserveMismatch(file File, request Request, unverifiedS
 		s.relayDelay, d.avoidsRelay = s.relayDelay+delay, true
 		s.distrustRelays()
 	}
+	s.needsSignedInput = s.needsSignedInput || !d.IsBroadcast && unverifiedSources != 0
 	d.fraction = 0
 	d.assignSource(0, s.now)
 }
