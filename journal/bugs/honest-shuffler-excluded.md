@@ -23,6 +23,10 @@ With resumption in the model, none of 40 seeds excludes anybody.
 **Open: a pause.** An operator that is silent for 1.5 s, or for 0.4 s in a large round, is still left out of that round. Until it returns, a pause looks exactly like a crash. Any timeout only moves that limit, and
 delays every round with a real crash by as much, so we tried no longer one. Every chain still has five shufflers. Rounds of several hundred thousand rows now [wait up to 6 s](../large-round-waits.md).
 
+**Open: four liars, before the round is late.** They withhold a list from everybody, so that honest relays and holders stall too and count as failed. Its receiver tries six sources, completes a prefix
+that no hash has covered, and needs the whole list again. With its charges from an earlier attempt, that spends its budget. [A search](../reviews/release-keys.md#the-schedule) found this plan right after two
+similar ones were fixed, so there are probably more. The round took 20 s, and four honest shufflers remained. A late round has no relays and deletes such a prefix.
+
 **Open: the bound.** The 175 s are unchanged, and still assume the reference cluster. The burst on 25 operators that once excluded two of them has not been run again.
 
-`TestShortPauseExcludesNoShuffler` in the simulation is expected to fail.
+`TestShortPauseExcludesNoShuffler` and `TestLiarsExcludeNoHonestShufflerBeforeTheRoundIsLate` in the simulation are expected to fail.

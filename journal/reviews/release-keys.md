@@ -46,10 +46,11 @@ Written starts mattered: four liars in a row before one victim. About 1,800 vari
 | Rows | Plan | At 0bf8c9cc | Result |
 |---|---|---|---|
 | 250,000 | The predecessor trickles wrong bytes from before its signature, and so takes the two steps of slack that 5afbf6f9 gave a slow receiver. | Charged 7.0 s | **Excluded,** at 11.2 s. With 23ee00db it is 7.2 s. |
-| 250,000 and 60,000 | One liar stays the victim's predecessor while three others end attempts. In each, it streams wrong bytes before its signature. The victim completes them from an honest holder, and then needs the whole list again. | Excluded | **Excluded,** at 11.2 and 4.1 s |
+| 250,000 and 60,000 | One liar stays the victim's predecessor while three others end attempts. In each, it streams wrong bytes before its signature. The victim completes them from an honest holder, and then needs the whole list again. | Excluded | **Excluded,** at 11.2 and 4.1 s. With f3ae98a9 they are 2.9 and 1.9 s. |
+| 60,000 | A variation of that plan, after its fix: all honest relays and holders of a withheld list stall, and the receiver has a wrong prefix from an earlier attempt. | Excluded | **Still excluded,** at 4.1 s: [an expected failure](../bugs/honest-shuffler-excluded.md). Five other searches of 80 to 120 steps excluded nobody. |
 | 60,000 | Four liars give a disputed list only to an honest operator that has restarted. That is excluded, so a late round does not ask it, but it still accuses the receiver. | The same | The receiver is excluded, and the round takes 104 s. These are five faults. Without that accuser, a lying receiver could stall the round. |
 
-The five families with liars ran 12 searches of 20 steps each from their known plans. The slowest round took 115 s, against the bound of 172.7 s, and the only exclusion was that of the last row.
+The five families with liars ran 12 searches of 20 steps each from their known plans. The slowest round took 115 s, against the bound of 172.7 s, and the only exclusion was that of the last row. So their drawn tactics do not reach the plans above.
 By reading, the skipped decoding, the warm probes, the uncharged flowing file, the spent budget and the step from self-tests change nothing in a late round of 60,000 rows that the bound relies on.
 
 ## Limits that remain
