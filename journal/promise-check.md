@@ -335,3 +335,38 @@ All four transcripts were verified, no operator exited by itself, and all nine s
 The tool reported 10,724 replies after over 3 s, and three timeouts at one unready operator. After all nine had restarted, the retries raised the load to about 3,000 requests a second, and
 replies were late until the backlog had drained, 90 s later. We count both kinds as [the lack of CPU time](bugs/replies-over-three-seconds.md), but did not measure that.
 Two earlier runs, at 3,000 and 1,500 a second on eight cores, stalled the tool itself and gave no verdict. Release 0.3.0 saturated those cores at 1,500 too.
+
+## Release 0.5.0 on one machine
+
+**Three of seven runs pass. The others fail on reply times, and two of those have one more report each, from our own scripts. No receipt was lost or repeated, and every ledger was right.**
+
+Each operator had a coordinator and two workers, in two network namespaces. All of them shared four cores with the tool, and runs 3 and 4 also with each other. The minimum was 100, and an epoch had 20 rounds.
+Every run had a newcomer with a pool, two payout workers and the monitor. Faults were kills, pauses, old and empty disks, and partitions: in one or both directions, or between an operator's two nodes.
+Runs 1 and 6 have nearly the same fixed schedule, and the others a seeded one. This kernel cannot delay packets, and a kill keeps unsynced writes, so there was no latency and no power loss.
+
+| Run | 1 | 2 | 3 | 4 | 5 | 6 | 7 |
+|---|---|---|---|---|---|---|---|
+| Commit | 0bf8c9cc | 28636e79 | 5ee0f324 | 5ee0f324 | 6830b7a9 | 649ad5f0 | 3a38ca48 |
+| Operators | 9 | 5 | 5 | 3 of 4, then 4 of 5 | 3, then 4 | 9 | 5 |
+| Loaded rounds | 64 of 10 s | 64 of 10 s | 130 of 4 s | 130 of 4 s | 48 of 10 s | 62 of 10 s | 88 of 5 s |
+| Usual and largest label | 300, 3,000 | 800, 25,000 | 250 | 250 | 500, 26,000 | 200, 1,500 | 250, 2,000 |
+| Faults | 38 | 22 | 46 | 42 | 20 | 39 | 32 |
+| New keys, of which one with a roster | 3 | 3 | 5 | 6 | 2 | 3 | 4 |
+| Receipts | 28,541 | 103,716 | 19,334 | 11,137 | 98,397 | 17,387 | 33,955 |
+| Outputs, and payments | 33,238 | 113,213 | 27,663 | 21,566 | 98,404 | 18,493 | 34,876 |
+| Refunds | 1,179 | 31,234 | 4,532 | 7,075 | 1,099 | 774 | 2,916 |
+| Kills of payout workers | 88 | 98 | 207 | 184 | 73 | 98 | 115 |
+| Slowest round | 16.5 s | 22.9 s | 45.3 s | 69.5 s | 11.2 s | 15.3 s | 17.9 s |
+| Distinct reports of a reply over 3 s | 160 | 127 | 9 | 15 | 0 | 0 | 0 |
+| Other reports | | | Catch-up | `awaiting` | | | |
+
+- **Reply times.** The printed ones took 3.0 to 4.4 s. Nine pools kept the four cores 97% busy in run 1, so we count them as [the known lack of CPU time](bugs/replies-over-three-seconds.md), without a measurement of each.
+  Run 6 was a rehearsal of the scripts with less load than run 1, and is no evidence against those reports.
+- **Catch-up in run 3.** Our script restarted a worker while the killed process still held its directory. The worker refused to start, as it should, and stayed down. It had the only copy of one round's outputs, published 5 s earlier.
+  Its operator answered 503 for them during the remaining three minutes, since a pool waits [ten minutes for an absent worker](../docs/design/archive.md#a-pool). The script now waits for the old processes.
+- **`awaiting` in run 4** was [a mistake in the recorder](#mistakes-in-the-recorder).
+- **A waiting newcomer refused `petrel worker join`** in run 1, with a message that blamed `pool_listen`. So it began its first round without a pool. That is fixed in effe8682, and runs 5 and 6 show the workers joining at once.
+- **An operator that lost only its share of the pending key** was `no_key_share` for 28 rounds in run 1, because the next key had to wait for that one. The manual said about 20, and now gives both cases.
+- A new back end that reaches no operator does not know a rotated key. It refuses the submission, and charges nothing.
+- `examples/ledger` charges one line at a time: 1,100 a second on this disk and 2,100 in memory. Three processes on one SQLite file reached only 1,800, so we dropped that. That rate is too low for a round of 10 s that uses two workers.
+  From run 2 on, we built it with up to 500 concurrent calls of `AddCharge`, and kept its database in memory. Its payout worker is unchanged.
