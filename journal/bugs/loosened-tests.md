@@ -36,7 +36,7 @@ Times are simulated. "Read" means that the test's source was read, and its old f
 | Unreproduced failures of `TestCatchUpAfterManyRounds` and `TestRestoreFromBackupUnderLoad` | Read: neither test's limit changed. The suspected cause of the first, backfill at a low priority, [is gone and has a test](backfill-freezes-process.md). The second is the row on `submitPayload`. | Not reproduced |
 | The forced order of the unsigned-list test | Read: it forces the redo that its assertions are about. In the other order there is no second list to compare. | As strict |
 | The later injection of `FuzzPeerMessage` | Read: no frame arrives before the proposal, and no header before the decision. The model's signatures can be forged, so an earlier frame could certify anything. | An expected failure in `TestFramesBeforeTheProposalDoNotStopTheRound` |
-| Stale runs of 100,000 seeds and of the whole race suite; rules with only a unit test; Windows | Not repeated for this release | Open |
+| Stale runs of 100,000 seeds and of the whole race suite; rules with only a unit test; Windows | Run: [a part of the race suite](../reviews/test-reliability.md#the-race-detector-before-050), which found one race. The rest was not repeated for this release. | Open |
 | The scenario `early restarts do not readmit blocked operators`, which fb4cd88 gave another seed and slower restarts | Run: the first form meets its limit since [operators store their link rate](restarts-in-turn-block-round.md). | Restored, as the scenario `restarted operators remember their link rate` |
 | The stolen-key procedure | Run: in `faulttest.TestStolenIssuerAndIdentityKeysAreReplaced`, a thief runs one operator, submits with the issuer key and approves amendments of its own. The test checks the metric of the alert, the stop of the payout loop, both replacements and the payments afterwards. It runs no Prometheus, and the thief's operator follows the protocol. | Covered by a new test |
 | `TestCoordinatorMovesUnder100BytesARow` had a round of 60 s instead of 20 s | Changed after a failure at 185.9 bytes a row. Run: it has 20 s again, always loads across the cutoff, and [meets its limit](../pool-intake.md#the-coordinators-bytes-across-a-cutoff). | Restored |

@@ -167,3 +167,19 @@ We then checked whether the job at idle priority can make the script fail:
 | It slows the clusters. | It can, because idle priority still has a small share of the CPU time. `faulttest` took 635 s and `byzantinetest` 107 s, and both passed. |
 
 On two cores, 140 core-minutes would take at least 70 minutes. We did not run the script there.
+
+## The race detector before 0.5.0
+
+We ran these on four cores, often two suites at once, although one instrumented cluster fills eight.
+
+| Tests | Result |
+|---|---|
+| The 44 service packages outside `make test-race-quick` | [One race](../bugs/upload-retry-race.md), which is fixed |
+| `cmd/petrel` and `client/payout`, with `-short` | Passed |
+| 14 of the 31 tests of `workertest` | Passed |
+| Eight tests of rosters and keys in `faulttest` | No race. Seven passed, and `TestReplacementsUnderLoadAndFaults` waited 180 s for a new roster, in 3 of 3 runs. |
+
+In the logs of one such failure, each round of 1 s took about 3 s, and publication stayed 5 to 56 s behind. A proposed roster starts no key generation while the open round is more than four ahead of the published one,
+so it made no attempt, and logged no reason. That rule is deliberate, and the test is unchanged. It can thus fail on a machine that cannot keep up with its rounds.
+
+Without the detector, 25 repetitions each of about 50 packages that take under 2.5 s gave no failure.
