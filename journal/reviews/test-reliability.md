@@ -182,4 +182,4 @@ We ran these on four cores, often two suites at once, although one instrumented 
 In the logs of one such failure, each round of 1 s took about 3 s, and publication stayed 5 to 56 s behind. A proposed roster starts no key generation while the open round is more than four ahead of the published one,
 so it made no attempt, and logged no reason. That rule is deliberate, and the test is unchanged. It can thus fail on a machine that cannot keep up with its rounds.
 
-Without the detector, 25 repetitions each of about 50 packages that take under 2.5 s gave no failure.
+Without the detector, 25 repetitions each of 61 packages that take under 2.5 s gave no failure.
