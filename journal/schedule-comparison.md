@@ -21,3 +21,6 @@ No drawn plan of `large-round` was among the 15, so none needs the permission to
 
 **So the goal that no round be slower is still missed,** by twelve plans. Eleven of them depend on what the model's liars do, and one is a real loss.
 The mean of `disputing-liars` is 4.4% above that of 0.4.0, and no other family's by more than 2%. The search also found a partial cut of 5.25 s, against its family's limit of 5 s. It takes 5.17 s with 0.4.0.
+
+The comparison was not repeated after three later changes. Two of them act only in large rounds, or with a step of a second or more. After the third, f3ae98a9, none of the 280 drawn plans with liars changed by a tenth.
+The seeds 200,000 to 211,999 passed on 23ee00db, and 300,000 to 302,899 on f3ae98a9, with all stored plans and scenarios.
