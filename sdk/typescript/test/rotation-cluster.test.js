@@ -78,6 +78,8 @@ async function checkPayments(t, proposeChange) {
   const [lateStatus] = await Promise.all([lateAttempt, ...Array.from({ length: WALLET_COUNT }, runWallet)]);
   assert.equal(lateStatus, "expired");
   assert.ok(paidKeyIds.has(network.network_id));
+  // The network file shows only the scheduled end of its key, and a roster change can come before that.
+  await observer.waitForRound(network.key_epoch_duration_seconds / network.round_duration_seconds);
   assert.throws(() => new Client(network).encrypt(encodePayload("stale")), VerificationError);
 
   const lastRound = observer.getOpenRound() + 1;
