@@ -4,6 +4,8 @@ import (
 	"context"
 	"math/bits"
 	"sync"
+
+	"petrel.example/petrel/internal/platform/memorylimit"
 )
 
 // minReservedPackCount is the size from which a batch is worth keeping between rounds.
@@ -12,8 +14,11 @@ const minReservedPackCount = 256
 // reservedBatches holds the idle batches that no garbage collection frees. A proof on eight cores uses 24 at once.
 var reservedBatches = make(chan *batch, 24)
 
+// memoryLimitPerBatch keeps the reserved batches, of up to 6 MB each, within a twentieth of the memory limit.
+const memoryLimitPerBatch = 128 << 20
+
 var createReservedBatches = sync.OnceFunc(func() {
-	for range cap(reservedBatches) {
+	for range min(int64(cap(reservedBatches)), memorylimit.GetLimit()/memoryLimitPerBatch) {
 		reservedBatches <- &batch{isReserved: true}
 	}
 })
