@@ -43,17 +43,22 @@ type mixerState struct {
 	// What an all-knowing coalition reads of the process's attempt.
 	inputList job.File
 	excluded  map[uint64]machine.OperatorSet // By round.
+	// excludedInEpoch is excluded without the earlier epochs.
+	excludedInEpoch map[uint64]machine.OperatorSet
 }
 
 func newMixerState() mixerState {
 	return mixerState{
 		partialDownloads: map[job.File]partialDownload{}, tasks: map[job.Task]*task{}, files: map[job.File]*workFile{}, excluded: map[uint64]machine.OperatorSet{},
-		preparedWork: preparedWork{preparations: map[preparationKey]*flow{}}}
+		excludedInEpoch: map[uint64]machine.OperatorSet{}, preparedWork: preparedWork{preparations: map[preparationKey]*flow{}}}
 }
 
 func (p *process) observeCascadeEvent(event machine.Event) {
 	if event.Name == timeline.EventSkipped {
 		p.excluded[event.Round] |= newSet(event.Operator)
+		if p.excludedInEpoch[event.Round] |= newSet(event.Operator); p.excludedInEpoch[event.Round].Len() > maxFaultCount {
+			p.excludedInEpoch[event.Round] = 0
+		}
 	}
 	if p.observeEvent != nil {
 		p.observeEvent(p.node, event)

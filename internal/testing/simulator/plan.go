@@ -258,6 +258,7 @@ var faultKinds = map[string]faultKind{
 	}},
 	// Amount is the interval between reports, in seconds.
 	"forgeDiagnosis": {inject: repeatAction((*liarTactics).forgeDiagnosis)},
+	endEpochs:        {inject: activateTactic},
 	// Amount is the longest sync, in seconds.
 	"slowDisk": {minAmount: 0.05, maxAmount: 2, inject: func(_ *planRun, f Fault, actor *node) func() {
 		actor.extraSyncDelay += f.getDelay()

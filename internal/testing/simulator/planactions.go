@@ -16,6 +16,8 @@ import (
 
 // This file has the messages and downloads that liars start by themselves.
 
+const endEpochs = "endEpochs"
+
 // getTargetRound returns the round whose cutoff is the last one, or is near.
 func (l *liarTactics) getTargetRound() uint64 {
 	return max(uint64((l.now+planLead/2)/l.network.RoundDuration), 1)
@@ -50,6 +52,19 @@ func (l *liarTactics) accuseSelf(f Fault, actor *node) {
 		epoch = l.stages[len(l.stages)-1].Epoch / 2 // An epoch has two rings.
 	}
 	l.sendRecords(actor, f.Peers.OperatorSet, l.signAccusation(actor, epoch, actor.index))
+}
+
+// followAccusation applies the tactic endEpochs to an honest operator's accusation. The liars join one of an honest
+// operator. A liar withdraws just before its own exclusion, which erases its charges.
+func (l *liarTactics) followAccusation(accusation exclusion.Accusation) {
+	key := exclusion.Accusation{Epoch: accusation.Epoch, Accused: accusation.Accused}
+	l.accuserCounts[key]++
+	for _, actor := range l.listNodes(l.members) {
+		isActive := slices.ContainsFunc(l.active[actor.index], func(f *Fault) bool { return f.Kind == endEpochs })
+		if isActive && (!l.members.Contains(key.Accused) || key.Accused == actor.index && l.accuserCounts[key] == quorum-2) {
+			l.sendRecords(actor, allOperators, l.signAccusation(actor, key.Epoch, key.Accused))
+		}
+	}
 }
 
 // signRingOrder signs a random order, if a liar leads the round.

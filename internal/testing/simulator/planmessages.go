@@ -7,6 +7,7 @@ import (
 
 	"petrel.example/petrel/internal/machine"
 	"petrel.example/petrel/internal/machine/cascade"
+	"petrel.example/petrel/internal/machine/cascade/exclusion"
 	"petrel.example/petrel/internal/machine/cascade/gossip"
 	"petrel.example/petrel/internal/machine/cascade/job"
 	"petrel.example/petrel/internal/machine/cascade/measurement"
@@ -122,6 +123,7 @@ func signSecondRecord(record recordlog.Record) recordlog.Record {
 func (l *liarTactics) learnRecords(message recordlog.Records) {
 	if message.Round > l.round {
 		l.round, l.isKnown, l.records, l.stages, l.signedFiles = message.Round, map[recordlog.Record]bool{}, nil, nil, nil
+		l.accuserCounts = map[exclusion.Accusation]int{}
 	}
 	for _, record := range message.Records {
 		if message.Round < l.round || l.isKnown[record] {
@@ -130,6 +132,7 @@ func (l *liarTactics) learnRecords(message recordlog.Records) {
 		l.isKnown[record], l.records = true, append(l.records, record)
 		if accusation := record.Accusation; accusation != nil && !l.members.Contains(accusation.Signature.Operator) {
 			l.logf("operator %d accuses %d in epoch %d", accusation.Signature.Operator, accusation.Accused, accusation.Epoch)
+			l.followAccusation(*accusation)
 		} else if record.Stage != nil && !slices.Contains(l.stages, record.Stage.Stage) {
 			l.stages = append(l.stages, record.Stage.Stage)
 			l.learnFile(l.nameLists(record.Stage.Stage.ID())[record.Stage.Stage.Operator], record.Stage.Stage.OutputList)

@@ -10,6 +10,7 @@ import (
 	"petrel.example/petrel/internal/machine"
 	"petrel.example/petrel/internal/machine/agreement"
 	"petrel.example/petrel/internal/machine/cascade"
+	"petrel.example/petrel/internal/machine/cascade/exclusion"
 	"petrel.example/petrel/internal/machine/cascade/gossip"
 	"petrel.example/petrel/internal/machine/cascade/job"
 	"petrel.example/petrel/internal/machine/cascade/recordlog"
@@ -64,6 +65,8 @@ type liarTactics struct {
 	stages      []roundrecord.Stage
 	signedFiles []workspace.HeldFile
 	round       uint64
+	// accuserCounts holds the number of honest accusers, by accusation without its signature.
+	accuserCounts map[exclusion.Accusation]int
 }
 
 func installLiarTactics(w *world) *liarTactics {
@@ -179,7 +182,7 @@ func (l *liarTactics) findTactic(kind string, actor, peer int, subject string) *
 func (l *liarTactics) findFirstShuffler(operators machine.OperatorSet) int {
 	round := l.getTargetRound()
 	for view := range uint64(operatorCount) {
-		if index := agreement.GetLeader(round, view, operatorCount); operators.Contains(index) && !l.getNode(index).process.excluded[round].Contains(index) {
+		if index := agreement.GetLeader(round, view, operatorCount); operators.Contains(index) && !l.getNode(index).process.excludedInEpoch[round].Contains(index) {
 			return index
 		}
 	}
