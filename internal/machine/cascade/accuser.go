@@ -90,7 +90,9 @@ func (a *accuser) accuseFailedOperators() {
 func (a *accuser) predictDelay(operator int) (delay float64, isSlow bool) {
 	switch {
 	case a.attempt.Epoch > 0:
-		return 0, a.delays.IsOutlier(operator)
+		// Before a round is late, malicious operators can make an honest one an outlier. With its exclusion and
+		// their own, they could end every epoch.
+		return 0, a.delays.IsOutlier(operator) && (!a.timing.IsLate || a.attempt.Epoch > a.firstLateEpoch)
 	case a.timing.IsLate && a.delayers.Contains(operator):
 		return exclusion.ProvenDelay, true
 	case a.isUndersized(operator):

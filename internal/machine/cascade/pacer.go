@@ -77,6 +77,10 @@ func (p *pacer) updateTiming() {
 	if isLate {
 		step = min(step, MaxLateStep)
 	}
+	// The margin covers the peers whose clocks make the round late a little later.
+	if p.timing.Now > 0 && p.getAge() < LateRoundAge+2*p.env.Network.MaxMessageDelay {
+		p.firstLateEpoch = p.exclusions.GetEpoch() + 1
+	}
 	previous := p.timing
 	p.timing = timing.Timing{Now: previous.Now, Step: growth * step, Stall: growth * timeout / stallDivisor,
 		MaxFaultCount: p.env.GetMaxFaultCount(), IsLate: isLate}

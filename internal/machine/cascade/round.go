@@ -24,6 +24,8 @@ type components struct {
 	input   roundrecord.ChainInput // List is zero until OpenInput is done.
 	attempt recordlog.Attempt
 	timing  timing.Timing
+	// firstLateEpoch follows the last epoch that had charges before the round was late, and is 0 without one.
+	firstLateEpoch uint64
 
 	timeline   *timeline.Timeline
 	exclusions *exclusion.Set

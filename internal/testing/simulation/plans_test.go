@@ -1,12 +1,15 @@
 package simulation
 
 import (
+	_ "embed"
 	"encoding/json"
 	"flag"
 	"fmt"
 	"os"
 	"strings"
+	"sync"
 	"testing"
+	"time"
 
 	"petrel.example/petrel/internal/testing/knownbug"
 	"petrel.example/petrel/internal/testing/simulator"
@@ -113,24 +116,33 @@ func TestLargeRoundSurvivesTwoOperatorsThatServeOnlyPadding(t *testing.T) {
 	knownbug.ExpectFailure(t, "several-withheld-lists", "expected publication by a quorum", outcome.Err)
 }
 
-// Operator 1 tries six sources of one input before the round is late, and then finds that its first bytes were wrong.
+// runEarlyExclusion runs a plan in which operator 1 tries six sources of one input before the round is late, and then
+// finds that its first bytes were wrong. Once it is excluded, the liars delay and end as many epochs as they can.
+var runEarlyExclusion = sync.OnceValue(func() simulator.Outcome {
+	var plan simulator.Plan
+	if err := json.Unmarshal(earlyExclusionPlan, &plan); err != nil {
+		return simulator.Outcome{Err: err}
+	}
+	return simulator.RunPlan(plan)
+})
+
+//go:embed testdata/early-exclusion.json
+var earlyExclusionPlan []byte
+
 func TestLiarsExcludeNoHonestShufflerBeforeTheRoundIsLate(t *testing.T) {
 	t.Parallel()
-	outcome := simulator.RunPlan(parseJSON[simulator.Plan](t, `{"Seed":1,"RoundCount":1,"Liars":"2345","Faults":[
-		{"Kind":"accusePeers","Actors":"2345","Amount":200,"Round":1,"Start":0.8},
-		{"Kind":"delayJobs","Actors":"2345","Peers":"16789","Subjects":["Shuffle"],"Amount":0.09,"Round":1},
-		{"Kind":"floodDownloads","Actors":"3","Peers":"16789","Amount":0.88,"InTurn":true,"Round":1},
-		{"Kind":"trickleUploads","Actors":"2345","Peers":"6","Subjects":["list"],"Amount":1.97,"Round":1},
-		{"Kind":"accuseSelf","Actors":"4","Peers":"123456789","Amount":128.34,"Round":1,"Start":3.47},
-		{"Kind":"floodDownloads","Actors":"2345","Peers":"6","Amount":1,"Round":1},
-		{"Kind":"cheat","Actors":"3","Peers":"16789","Subjects":["tagColumn"],"Round":1},
-		{"Kind":"alterUploads","Actors":"2345","Peers":"6","Subjects":["list"],"Round":1},
-		{"Kind":"floodDownloads","Actors":"234","Peers":"1789","Amount":1,"Round":1},
-		{"Kind":"delayUploads","Actors":"2345","Peers":"69","Subjects":["list"],"Amount":0.18,"Round":1},
-		{"Kind":"delayUploads","Actors":"2345","Peers":"16789","Subjects":["list"],"Amount":5.84,"Round":1}]}`))
+	outcome := runEarlyExclusion()
 	err := outcome.Err
 	if err == nil && outcome.LeftOut != 0 {
 		err = fmt.Errorf("an honest shuffler is excluded: %v", outcome)
 	}
 	knownbug.ExpectFailure(t, "honest-shuffler-excluded", "an honest shuffler is excluded", err)
+}
+
+func TestLiarsThatExcludeAnHonestShufflerGetOnlyOneMoreEpoch(t *testing.T) {
+	t.Parallel()
+	const maxFromCutoff = time.Minute // Each further epoch takes 22 s.
+	if outcome := runEarlyExclusion(); outcome.Err != nil || outcome.FromCutoff > maxFromCutoff {
+		t.Errorf("%v, expected a publication within %v", outcome, maxFromCutoff)
+	}
 }
