@@ -25,7 +25,8 @@ delays every round with a real crash by as much, so we tried no longer one. Ever
 
 **Open: four liars, before the round is late.** They withhold a list from everybody, so that honest relays and holders stall too and count as failed. Its receiver tries six sources, completes a prefix
 that no hash has covered, and needs the whole list again. With its charges from an earlier attempt, that spends its budget. [A search](../reviews/release-keys.md#the-schedule) found this plan right after two
-similar ones were fixed, so there are probably more. The round took 20 s, and four honest shufflers remained. A late round has no relays and deletes such a prefix.
+similar ones were fixed, so there are probably more. Four honest shufflers remain. A late round has no relays and deletes such a prefix.
+The exclusion also gives the liars a second epoch, which [the bound does not cover](../../docs/design/delay-bound.md#if-an-honest-shuffler-is-excluded-early).
 
 **Open: the bound.** The 175 s are unchanged, and still assume the reference cluster. The burst on 25 operators that once excluded two of them has not been run again.
 

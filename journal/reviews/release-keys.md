@@ -50,8 +50,24 @@ Written starts mattered: four liars in a row before one victim. About 1,800 vari
 | 60,000 | A variation of that plan, after its fix: all honest relays and holders of a withheld list stall, and the receiver has a wrong prefix from an earlier attempt. | Excluded | **Still excluded,** at 4.1 s: [an expected failure](../bugs/honest-shuffler-excluded.md). Five other searches of 80 to 120 steps excluded nobody. |
 | 60,000 | Four liars give a disputed list only to an honest operator that has restarted. That is excluded, so a late round does not ask it, but it still accuses the receiver. | The same | The receiver is excluded, and the round takes 104 s. These are five faults. Without that accuser, a lying receiver could stall the round. |
 
-The five families with liars ran 12 searches of 20 steps each from their known plans. The slowest round took 115 s, against the bound of 172.7 s, and the only exclusion was that of the last row. So their drawn tactics do not reach the plans above.
+Before these fixes, the five families with liars ran 12 searches of 20 steps each from their known plans. The slowest round took 115 s, against the bound of 172.7 s, and the only exclusion was that of the last row. So their drawn tactics do not reach the plans above.
 By reading, the skipped decoding, the warm probes, the uncharged flowing file, the spent budget and the step from self-tests change nothing in a late round of 60,000 rows that the bound relies on.
+
+### The bound did not survive an early exclusion
+
+We first took such an exclusion for a loss of one shuffler, and estimated 20 s and one late mix. That was wrong. The victim's one honest accuser finds it an outlier in every later epoch, and the liars join that accusation.
+Each liar then delays an attempt, and withdraws just before its exclusion, which erases its charges. That makes five exclusions. An epoch took 22 s, and **the round was unpublished after 180 s, which breaks P4**.
+No family of the search had the two tactics for that: joining accusations beyond the third epoch, and withdrawing in time.
+
+| Option | Result |
+|---|---|
+| Count the charges of a peer that withdraws | By reasoning: liars can delay within their allowances, or fall silent instead. |
+| Forget the totals when the round becomes late | By reasoning: 0.4 budgets make an outlier, and liars can cause those in a late epoch. Runs left out four honest operators in turn. |
+| End the epoch when the round becomes late | It would give a derived bound of about 150 s. Not tried: it restarts every late mix, also while four are down. |
+| The epoch after the one that became late has no outliers | Chosen. The plan takes 49 s: `TestLiarsThatExcludeAnHonestShufflerGetOnlyOneMoreEpoch`. Three searches of at most 200 s from it reached 74 s. [It slows some other plans.](../schedule-comparison.md) |
+
+The 172.7 s now assume that no honest shuffler is excluded in the first 20 s. One more case follows from reading, and was not run. If all four liars and the victim spend a budget at one operator, that one doubles its waits, and is no longer late.
+Liars may then exclude it in the next epoch, and so go on until the eighth.
 
 ## Limits that remain
 
