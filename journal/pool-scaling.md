@@ -53,3 +53,33 @@ One operator's arithmetic took 13.2 and 15.4 CPU seconds, and everything else 6.
 
 What do rounds and receipts of the release take on R1, against 0.4.0? And what do 16 workers cost against 4, and what has changed since 9907aaf, if the coordinator and the tunnel have cores enough?
 One machine has neither the links nor 72 cores, so this needs R1 and two machines for the load. Each operator's pool runs there as processes on its one machine. That keeps the links between operators real, and not the LAN.
+
+Commit d702e748 ran 480,000 rows on pools of 16, with two workers on each core. Four networks with pools of four then ran side by side, each with 120,000 rows on two cores of every machine. So the rows for each core, worker and link were equal.
+
+| Pools | Build | Shuffles | Seconds | CPU time for a row, at operator 2 |
+|---|---|---|---|---|
+| 16 | d702e748 | 9 | 75.6 | 0.72 ms |
+| 4 | d702e748 | 8; 9 | 60.3; 70.2 | 0.53; 0.65 ms |
+| 4 | 9907aaf | 9; 8 | 59.4; 54.0 | 0.59; 0.56 ms |
+
+**These runs are disturbed, and their ratio of 1.08 to 1.25 shows little.** We had planned for rounds of 18 s, so the next burst began 20 s after the cutoff, and its intake is in the CPU times.
+The generators downloaded these rounds, and our timetable stopped them before their checks. The operators refused part of the second label and more of the third, as their capacity rule says.
+
+| Phase, on pools of 16 | Half | 90% | Last | Computing | Transferring | Disk | Waiting, and for what | Stolen |
+|---|---|---|---|---|---|---|---|---|
+| Agreement | 0.23 | 0.25 | 0.25 | 47% | 0% | 0% | 53%: votes 20%, seals and the proposal 17%, batches 14% | 3% |
+| Cascade | 52.04 | 52.06 | 52.06 | 51% | 2% | 0% | 47%: lists 24%, stages 21% | 6% |
+| Proving | 64.08 | 64.09 | 64.09 | 88% | 1% | 0% | 10%: columns 5%, proofs 5% | 6% |
+| Verifying | 68.46 | 72.56 | 80.06 | 77% | 0% | 0% | 23%: slices 11%, the gate 9% | 4% |
+| Decrypting | 75.44 | 78.40 | 87.14 | 66% | 2% | 0% | 33%: slices 19%, signatures 12% | 6% |
+| Publishing | 75.55 | 78.81 | 88.32 | 40% | 0% | 0% | 60%: signatures 58% | 4% |
+
+The others waited for the machine of operator 3, which computed for 94% of the time and lost 21% to its host. It was as busy under the pools of four.
+
+**What stands in the way:** a single process needs 0.21 ms for a row on these machines, so two thirds of the CPU time above is the next intake and the cost of 17 or 20 processes. Their pings, samples and small exchanges grow with the time and not with the rows.
+Workers with half a core or one core therefore say little about workers with eight. The run that would answer the question has 144 machines with at least four cores, and our budget did not cover it.
+
+## The third question
+
+Does the release keep its promises when partitions and power losses hit separate machines, with unsynced writes really lost? That is [the last promise check](promise-check.md), on 21 small machines.
+If budget remains: is a pool of four faster than at 9907aaf, in rounds that alternate on R1 and do not overlap?
