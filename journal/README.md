@@ -76,6 +76,7 @@ Each file in [bugs/](bugs) records one bug: its finder, symptom, cause, fix, cos
 | [parallel-lookups](parallel-lookups.md) | Answering lookups in parallel, from a stored index |
 | [backfill](backfill.md) | Fetching missed transcripts |
 | [performance](performance.md) | Finding the bottleneck of a round |
+| [performance-one-machine](performance-one-machine.md) | The runs of release 0.5.0 on one machine, its missed goals, and a memory excess under overload |
 
 ## Cryptography and formats
 

@@ -46,4 +46,4 @@ Any other text goes to package `json`, as before. In three alternating runs, 60,
 ## Gaps that remain
 
 - `getInputIds` hashes its tree in JavaScript, at 7 µs a leaf. Browsers have only an asynchronous SHA-256.
-- `petrel-verify` takes [10.7 ms a row](../docs/performance-clients.md#typescript), over 100 times as long as the Go verifier. It uses `BigInt`, and is meant to share nothing with that one.
+- `petrel-verify` takes 10.7 ms a row, over 100 times as long as the Go verifier. It uses `BigInt`, and is meant to share nothing with that one.

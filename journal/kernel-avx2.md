@@ -43,6 +43,20 @@ The figures are ns for a lane: the median, and in parentheses the 75th percentil
 
 The medians are at the floor. Two fifths of the instructions are moves, many because Go emits only the FMA form that overwrites a factor.
 
+## Zen 3
+
+A column's accumulator starts at 3, and subtracting that took an operation. It now cancels against the first remainder of the next column, which leaves 132 operations, and 93 in a squaring.
+We linked 120 variants into one program, and ran them in turn for 2 ms each. The figures are median ns a lane in the first of three runs, which differed by at most 4%.
+
+| Variant | Multiplication, two threads | 32 threads | Squaring, two threads | 32 threads |
+|---|---|---|---|---|
+| Before | 5.46 | 7.70 | 3.34 | 5.19 |
+| Fewer operations, in the old order of columns | 6.12 | 8.68 | 4.15 | 5.88 |
+| The same with the new constant loaded once | 7.02 | 9.99 | 3.26 | 5.08 |
+| Then the best of 20 orders (kept) | 4.99 | 7.51 | 3.18 | 5.08 |
+
+So the compiler's schedule matters more than the count of operations, and with all cores busy little is left of the gain.
+
 ## Whole stages
 
 `petrel bench`, CPU seconds of all stages at 60,000 rows, with each kernel in turn on three idle machines.

@@ -3,6 +3,8 @@
 [The manual](../docs/performance.md) has the method, and [performance-0.2.md](performance-0.2.md) the work before this release. Times are seconds from the cutoff
 until the load generator has seen five operators serve the round. That is about 0.1 s later than the operators' own timelines say.
 
+[Release 0.5.0 on one machine](performance-one-machine.md) has its own entry.
+
 ## Final results
 
 [The manual's tables](../docs/performance.md#rounds) have the goals and ratios. These are the runs behind them, and those that it omits. Every run finished its check of the payloads.
