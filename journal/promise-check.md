@@ -119,7 +119,7 @@ P1 to P6 are unchanged, and now also hold on pools, across keys and across roste
 - After the change to format 2, the check for repeated points still looked for files named `*-list.bin`. It matched none, and compared
   the submissions only with each other.
 - A paused operator could be reported for slow replies, because one loop sent the `/readyz` probes and the requests that check for lost rounds. That explains three pauses in the runs of 0.3.0.
-  The probes [now have their own loop](bugs/promise-checker-gaps.md). In the runs of 0.5.0, no pause was reported.
+  The probes [now have their own loop](bugs/promise-checker-gaps.md). A test covers that.
 - A label that the back end had signed only in part, and just before its cutoff, was reported for lacking `awaiting_submissions`. Its 49 submissions went out after the cutoff, and were refused. That check now needs a whole label.
 
 ## Results
@@ -370,3 +370,27 @@ Runs 1 and 6 have nearly the same fixed schedule, and the others a seeded one. T
 - A new back end that reaches no operator does not know a rotated key. It refuses the submission, and charges nothing.
 - `examples/ledger` charges one line at a time: 1,100 a second on this disk and 2,100 in memory. Three processes on one SQLite file reached only 1,800, so we dropped that. That rate is too low for a round of 10 s that uses two workers.
   From run 2 on, we built it with up to 500 concurrent calls of `AddCharge`, and kept its database in memory. Its payout worker is unchanged.
+
+## Release 0.5.0 on separate machines
+
+Nine operators and a newcomer had two nodes each, in three regions 80 ms apart. One node ran the coordinator and a worker, and the other a second worker. Rounds lasted 10 s, and epochs 20 rounds.
+Labels had 1,500 submissions at 400 requests a second, or 26,000 in batches of seven. Labels 10 to 12, 30, 31 and 52 had 1 to 100. The nodes' traffic passes through tunnels that use their own cores.
+
+### First run: one core for each node
+
+**The run fails on P4, on reply times and on catch-up. Nothing that was published was wrong, and no receipt was lost in the 57 rounds that it recorded.** The commit was 3de53411.
+
+| | |
+|---|---|
+| Submissions, receipts and outputs | 170,012, 13,135 and 75,035 |
+| Rounds published when the run ended, of 2 to 65 | 2 to 58, with 27 non-empty transcripts verified |
+| Rounds over 180 s | 14 to 36, and up to 253 s. From round 18 on, the loss of the quorum at 358 s excuses them. |
+| Distinct reports | 42 of P4, which include timeouts at unready operators; 10,457 replies over 3 s; all ten operators behind at the end |
+| Not checked | The ledger, the receipts of labels after 57, and the roster change, which was adopted for round 73 |
+
+The network was overloaded from its first loaded round, which took 26 s for 824 rows. The coordinators' nodes were 87 to 100% busy at the end. We had sized the load from the rehearsal, where nine pools
+fitted four cores, but at 60 requests a second and without tunnels. The tool also ignores `Retry-After`, and so sent about ten attempts for each submission. The manual asks for eight cores.
+
+No process exited by itself. Once the backlog exceeded 16 rounds, the tool knew no key for its labels and sent nothing. The operators then caught up by round 54, and fell behind again when the load returned.
+
+The run exposed one defect: operators [kept giving receipts during that backlog](bugs/slow-rounds-evade-capacity.md). It is open.

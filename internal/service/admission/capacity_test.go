@@ -1,6 +1,7 @@
 package admission
 
 import (
+	"fmt"
 	"math"
 	"math/rand/v2"
 	"testing"
@@ -8,6 +9,7 @@ import (
 
 	"petrel.example/petrel/client/wire"
 	"petrel.example/petrel/internal/machine/intake"
+	"petrel.example/petrel/internal/testing/knownbug"
 	"petrel.example/petrel/protocol"
 )
 
@@ -69,6 +71,16 @@ func TestOverloadMeetsTheDeadlineAndKeepsMixing(t *testing.T) {
 			t.Errorf("%+v: a round took %v, and the busy fraction is %.2f", o, maxDelay, busyFraction)
 		}
 	}
+}
+
+// Requests can leave the mix almost no CPU time. Rounds of 1,500 rows then took about 18 s.
+func TestBacklogOfSmallSlowRoundsMeetsTheDeadline(t *testing.T) {
+	o := overload{10 * time.Second, 85 * time.Microsecond, 12 * time.Millisecond, 1.8, math.MaxInt}
+	var violation error
+	if maxDelay, _, _ := o.run(30); maxDelay > maxPublicationDelay {
+		violation = fmt.Errorf("an admitted round took %v", maxDelay)
+	}
+	knownbug.ExpectFailure(t, "slow-rounds-evade-capacity", "an admitted round took", violation)
 }
 
 func TestCorrectRowTimeLeavesSlackForFourFailures(t *testing.T) {
