@@ -28,7 +28,7 @@ We considered refusing after any fork, but an abandonment and a handover need a 
 |---|---|---|
 | The fix for snapshots | By reading: a snapshot from before the approval, from another attempt, from two rosters ago, and of a newcomer | Each counts as lost, or waits for a quorum. |
 | The fix for the leaver's last round | Processes: a leaver that is stopped after its signature, and a member that stays. Neither gets the certificate from a peer. | Both serve the round. |
-| Fresh seeds | 1,500 rotations and 1,500 roster changes before the fixes, and 600 roster changes after them. With 9 of 13, 150 of each after them. | No failure |
+| Fresh seeds | 1,500 rotations and 1,500 roster changes before the fixes, and 600 roster changes after them. With 9 of 13, 150 of each after them. Then 330 of each with the last fix of the schedule. | No failure |
 | Backlogs | `TestOutagesDuringRotationsAndARosterChange`, which is new: outages of up to 32 rounds at any point, with up to four lost disks | 330 seeds, no failure |
 | All at once | One run of six processes and three workers. Three of four became four of five, with one bucket for all. A pool left, another joined, one disk was lost, and all were down for 28 rounds across the change. | 76 rounds verified, and all 499 receipts published. It takes 90 s, so we did not keep the test. |
 | Key generation | By reading: two share keys, two commitments, a revealed HPKE key, an index out of range | No key without every approval, and no panic |

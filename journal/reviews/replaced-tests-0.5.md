@@ -1,7 +1,7 @@
 # Is every test that changed after release 0.4.0 as strict?
 
 A model that wrote none of the changes compared each test, helper and test constant of commit 0de9c9d with its successor, by name and across moved files.
-**The last commit covered is 1d17f89.** The first three sections go up to 511cfab. Tests that were both added and changed since 0de9c9d were checked only where a commit's subject said so. Unless a row says "run", the verdict comes from reading.
+Most of this entry goes up to 1d17f89, and [its last section](#from-e254f173-to-the-release) covers the end. The first three sections go up to 511cfab. Tests that were both added and changed since 0de9c9d were checked only where a commit's subject said so. Unless a row says "run", the verdict comes from reading.
 
 ## Strictness that was lost
 
@@ -86,3 +86,29 @@ No assertion, limit or seed was loosened. Most changes add tests or rename helpe
 | `liveness/stops_test.go` | Equal to that of 0de9c9d again. |
 | `outputsort.sortOnRanges` | It takes the product's new sample size, with the same assertions. |
 | More shards for `opstest` and `workertest` | The tests are unchanged, but fewer share a set of cores. It followed a failure of `TestRollingRestartUnderLoad`, whose slowest rounds on busy cores are [slower than in 0.4.0](../parallel-ci.md#the-first-whole-run). The [likely cause](../parallel-ci.md#restarts-on-starved-cores) is a higher fixed CPU cost. |
+
+## From e254f173 to the release
+
+[Another entry](replaced-tests-after-1d17f89.md) and [a review](sums-ranges-schedule.md#the-changed-tests) cover the commits up to e254f173. **The last commit covered here is 1422af87.** We read every changed or removed line in tests, helpers, plans,
+the Makefile, `.ci/run` and the checks of `promisecheck`, and each line that was added to an existing test. No test was removed, and no stored plan or seed count changed.
+
+| Change | Verdict |
+|---|---|
+| `TestSourceThatStopsOrTricklesGetsNoSlack` went from exactly two sources to "not one". | **Weaker, and restored:** each case has its exact count, 2, 2 and 4. |
+| `TestSlowReceiverRarelyChangesItsSource` keeps one source up to 13 s in place of 20, and allows seven in place of three at 24 s. | Lower expectations, because the slack [was halved](release-keys.md#the-schedule) to protect honest shufflers. The test is younger than e254f173. |
+| `rotation-cluster.test.js` waits for round 20, after it had failed. | The test was wrong: a network file refuses its key only from then on. The assertion is the same. |
+| More tests are sampled, and `make test` runs a sixth of the slow TypeScript files and of the portable build. | `make test` checks less. `make test-all` and `.ci/run` skip none of them. |
+| The vectors of RFC 9497 come from the module circl. | Stricter, since the two tests are never skipped. |
+| `TestDuplicateInstancesAreRefused`, and the three tests of seeds | Moved into helpers, with the same cases, counts and observer |
+| Tests of `admission` | New arguments and field names |
+| The simulated false complaint also calls its list invalid. | It keeps its power under the new rule for decoding. |
+| `promisecheck` follows keys and rosters, and so allows amendments. | It checks the configuration hash against them. A small label needs `awaiting_submissions` only if all of it was sent. An operator's last round gets no final lookup, and normally has no load. |
+
+The author of this section changed the following, so nobody else has checked them here.
+
+| Test or helper | Change |
+|---|---|
+| `TestLeavingOperatorServesTheLastRoundThatItHasSigned` | The same steps, through a shared helper. The leaver now adopts the header before it retires, so `TestSignersTakeTheLastHeaderFromTheRosterHistory` covers the retired process. |
+| `a retired roster cannot rewind a client` | Two more assertions |
+| The simulator's liars | They also hide their highest round and their halt from a returning operator. A tactic that they use in turn starts again in each epoch. |
+| The simulator's roster change | A member's replica gets the last header, as in the product. |
