@@ -83,3 +83,5 @@ Workers with half a core or one core therefore say little about workers with eig
 
 Does the release keep its promises when partitions and power losses hit separate machines, with unsynced writes really lost? That is [the last promise check](promise-check.md), on 21 small machines.
 If budget remains: is a pool of four faster than at 9907aaf, in rounds that alternate on R1 and do not overlap?
+
+That check failed, with its coordinators on one core each, as the first cluster should have taught us. The last of the budget repeats it with three cores for each, so the comparison with 9907aaf was not run.
