@@ -45,6 +45,7 @@ Each file in [bugs/](bugs) records one bug: its finder, symptom, cause, fix, cos
 | [ranges-by-speed](ranges-by-speed.md) | Giving a slow worker fewer rows |
 | [worst-day](worst-day.md) | Failures at the peak, on separate machines |
 | [pool-scaling](pool-scaling.md) | Pools of sixteen |
+| [goals](goals.md) | The goals of release 0.5.0, each with its figure |
 | [slow-workers](slow-workers.md) | Why one slow worker slowed every round |
 | [pool-mixer](pool-mixer.md) | Running a round on several machines |
 | [wait-budgets](wait-budgets.md) | Bounding the time that a round waits for each peer |
@@ -194,7 +195,7 @@ Each file in [bugs/](bugs) records one bug: its finder, symptom, cause, fix, cos
 
 ## Goal numbers
 
-Entries name the performance goals by number. Unless stated otherwise, a goal concerns a round of 60,000 submissions on the
+Entries of release 0.5.0 use [its goals](goals.md). Earlier ones use the numbers below. Unless stated otherwise, a goal concerns a round of 60,000 submissions on the
 [reference cluster](../docs/performance.md#method).
 
 | Goal | What is measured |

@@ -126,3 +126,5 @@ So the gain comes from the sample and the order. The later column is a fresh clo
 
 Node sorts its test files, so the two slowest, `verify-parity` and `verify-vectors`, had started last. The services had also come last in CI, and ended it alone. They now precede the short cluster packages.
 The default seed selects none of the three crash tests of `client/payout`, and one of the eight tests of `cmd/petrel` that call `StartCluster`. `.ci/run` has them all.
+
+On 95d94749, a fresh clone passed `make test` in **412 s** on eight cores, with `GOFLAGS=-count=1`, while other work used the other cores.

@@ -30,7 +30,7 @@ With pools of four on one machine, a coordinator sends 430 TCP segments a second
 
 **Wrong guess.** The machines' own counters showed 9,000 to 15,000 segments a second, and we looked for a loop that sends them. Counted by socket, there is none, so we infer that those counters include the tunnel's segments.
 
-These runs also had a step of 127 and 142 s, for a cascade of 34 and 42 s. [The schedule's journal](large-round-failures.md) has the cause.
+These runs also had a step of 127 and 142 s, for a cascade of 34 and 42 s. [A processor test had run on the saturated core](real-step.md).
 
 ## Retries
 

@@ -23,7 +23,7 @@ No drawn plan of `large-round` was among the 15, so none needs the permission to
 The mean of `disputing-liars` is 4.4% above that of 0.4.0, and no other family's by more than 2%. The search also found a partial cut of 5.25 s, against its family's limit of 5 s. It takes 5.17 s with 0.4.0.
 
 The comparison was not repeated after three later changes. Two of them act only in large rounds, or with a step of a second or more. After the third, f3ae98a9, none of the 280 drawn plans with liars changed by a tenth.
-The seeds 200,000 to 211,999 passed on 23ee00db, and 300,000 to 302,899 on f3ae98a9, with all stored plans and scenarios.
+The seeds 200,000 to 211,999 passed on 23ee00db, and 300,000 to 302,899 on f3ae98a9, with all stored plans and scenarios. The seeds 0 to 14,999 passed on 3de53411, which has the release's code.
 
 **A fourth change adds slower plans.** Commit bc040320 readmits everybody in the first epoch of a late round, because liars could otherwise end one epoch after another. That also readmits operators that serve no files.
 Of 360 plans of moving faults, seven became slower by over a tenth than before it, and three faster. The worst went from 46 to 120 s, and the same number, six, miss the deadline. The mean of `moving-restarts` rose from 14.4 to 15.4 s.

@@ -164,4 +164,8 @@ In the round of 27.4 s, one operator lost power, and the new chain waited for th
 |---|---|
 | 16dd7381, 15 minutes on two cores | **Failed,** with 18,161 late replies, and on memory during the warm-up. The large labels overloaded the cores, and the checker's retries added to that. P1 to P6 held through 56 faults. The test needs four cores. |
 | 7f1d84b9, 26 minutes on four cores | Passed |
-| Two hours | Not run |
+| 0bf8c9cc, two hours on four cores, with seed 1 | **Failed, on 12 replies of 3.0 to 3.6 s,** among 1,290,000 requests. P1 to P6 held through 495 faults: 1,059,529 receipts, and 11.4 s for the slowest round. |
+
+All 12 came in two rounds of 25,000 rows, from operators 3 and 5, while two or three other processes failed. Thirteen processes and the checker shared the four cores, and other work loaded the machine's disk.
+We take that for [the lack of CPU time](bugs/replies-over-three-seconds.md), and did not trace it. The coordinator peaked at 390, 374, 400 and 426 MiB in the four half hours, and the worker at 527, 542, 547 and 527.
+That passes the test's limit, but the coordinator's peak rose in both long runs. No two-hour run has the release's last fixes.

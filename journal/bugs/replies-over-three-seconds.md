@@ -27,6 +27,6 @@ A lack of CPU time is a second cause. With 220 submissions a second and other pr
 Of 600 requests, 11, 25 and 12 took over 3 s before [the wait for deferred acks](holder-wait-refuses-slow-links.md), and 40 and 249 with it. An entry whose timeout fires over 50 ms late now skips that wait, which gave 35 and 40.
 The other programs' load varied, so these runs do not show how much of the remaining difference is that wait's.
 
-Two hours of random faults had [one such reply](../worker-loss.md#a-reply-of-315-s), at a worker on saturated cores.
+Two hours of random faults had [one such reply](../worker-loss.md#a-reply-of-315-s), at a worker on saturated cores. [A second run](../worker-loss.md#two-hours) had 12.
 
 Expected failure: `api.TestClientOnAStalledLinkIsAnsweredWithinThreeSeconds`, which models the link as a delayed body.
