@@ -10,7 +10,8 @@ Nine operators share the machine, and release 0.4.0 ran alternately. Times are s
 | Case | Build | Runs | 0.4.0 | Ratio of medians |
 |---|---|---|---|---|
 | `demo`, 60,000 rows | 2d833976 | 7.79, 7.93, 7.17 | 8.64, 8.44, 8.17 | **0.92;** the goal is 0.8 |
-| The same before the changes below, while `perf` sampled | 0bf8c9cc | 8.20, 7.99, 7.84 | 8.97, 8.49, 7.82 | 0.94 |
+| The same against the first working version, 75b4d10, which has no AVX2 kernel | 2d833976 | 8.23, 7.31, 7.99 | In its place 60.0, 51.0, 51.3 | 0.16 |
+| Against 0.4.0 before the changes below, while `perf` sampled | 0bf8c9cc | 8.20, 7.99, 7.84 | 8.97, 8.49, 7.82 | 0.94 |
 | One burst of `loadgen`, 1,000 rows; the second pair contended | 3aa02581 with db04b091 | 0.48, 0.55, 0.46 | 0.77, 0.57, 0.56 | 0.84 |
 | 10,000 rows | The same | 2.57, 3.87, 1.93 | 3.17, 2.16, 2.54 | 1.01 |
 | 200,000 rows | The same | 26.5, 33.7, 24.1 | 32.5, 32.7, 26.9 | 0.82 |
