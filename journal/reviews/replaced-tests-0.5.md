@@ -104,7 +104,8 @@ the Makefile, `.ci/run` and the checks of `promisecheck`, and each line that was
 | The simulated false complaint also calls its list invalid. | It keeps its power under the new rule for decoding. |
 | `promisecheck` follows keys and rosters, and so allows amendments. | It checks the configuration hash against them. A small label needs `awaiting_submissions` only if all of it was sent. An operator's last round gets no final lookup, and normally has no load. |
 
-The author of this section changed the following, so nobody else has checked them here.
+The author of this section changed the following, so another model read their diffs. It found each at least as strict as before.
+The plan of the expected failure on early exclusions has also moved to a file, and was extended for a second test.
 
 | Test or helper | Change |
 |---|---|
