@@ -121,6 +121,7 @@ P1 to P6 are unchanged, and now also hold on pools, across keys and across roste
 - A paused operator could be reported for slow replies, because one loop sent the `/readyz` probes and the requests that check for lost rounds. That explains three pauses in the runs of 0.3.0.
   The probes [now have their own loop](bugs/promise-checker-gaps.md). A test covers that.
 - A label that the back end had signed only in part, and just before its cutoff, was reported for lacking `awaiting_submissions`. Its 49 submissions went out after the cutoff, and were refused. That check now needs a whole label.
+- **Not fixed:** the check for a 410 before the cutoff allows no difference between clocks. That was harmless while every label expired a round later, but the last label of a key expires at its cutoff. That label needs a tolerance, such as 50 ms.
 
 ## Results
 
@@ -394,3 +395,38 @@ fitted four cores, but at 60 requests a second and without tunnels. The tool als
 No process exited by itself. Once the backlog exceeded 16 rounds, the tool knew no key for its labels and sent nothing. The operators then caught up by round 54, and fell behind again when the load returned.
 
 The run exposed one defect: operators [kept giving receipts during that backlog](bugs/slow-rounds-evade-capacity.md). It is open.
+
+### Second run: three cores for each coordinator
+
+**The run fails on 43 replies of just over 3 s, and on one report that we attribute to the tool. Every other check passed: no receipt was lost or repeated, every round was out within 31 s, and the ledger was right.**
+The commit was 111a508a, with the product code of the first run. It is the last check of the release, and we had no machine time for another.
+
+The tool, the load and the faults were the same. The coordinators' nodes and the client had three cores, and the second workers still one. To pay for that, the run had 47 loaded rounds in place of 62.
+So it is weaker than the first in the ways that the last table shows, and it says nothing about saturated coordinators.
+
+| | |
+|---|---|
+| Submissions, receipts and outputs | 162,105, 149,728 and 158,832 |
+| Ledger | 162,105 debits, 158,832 payments and 3,273 refunds, under 69 kills of payout workers |
+| New keys | From rounds 21 and 40. With the second, the newcomer replaced operator 3. |
+| Rounds | 45 non-empty transcripts verified. Four rounds had 22,202 to 25,379 rows. |
+| Slowest round with a ready quorum, and without | 16.8 s and 30.8 s |
+| At the end | All ten operators served their rounds, and none served evidence. No process had exited by itself. The monitor had reported only the roster change, and the outage at 358 s. |
+
+- **Replies.** Those that we kept took 3.0 to 3.3 s, and were 429s from the pool of operator 1. Its coordinator had just restarted, and the tool was retrying a label of 26,000 after the loss of the quorum.
+  We count them as [the known issue](bugs/replies-over-three-seconds.md), but did not measure the cause.
+- **"Operator 4 refused label 39 as expired before its cutoff."** That is the last label of its key, which an operator refuses once it has closed the round by its own clock. Operator 4 was a few milliseconds from the client,
+  and `petrel status` showed its clock 7 to 8 ms ahead. So we expect that refusal, and count it as [a mistake in the recorder](#mistakes-in-the-recorder). We cannot prove it: our excerpt of the request log kept two such
+  lines a second, and lacks this one. Round 39 had 1,513 inputs, about the usual number, and no receipt is affected.
+- The results were fetched before the nodes had listed their key files. All nine first operators logged the destruction of `share.key`, and the erasure of a rotated share. We saw the files themselves only on one machine.
+
+| Fault | Operators, start time in seconds since genesis, and (duration) |
+|---|---|
+| Coordinator killed | 1, 4 at 50.3 (8); 1 at 149.5 (6); 9 at 199.7 (2); 3 at 210.3 (55); 1, 4, 5, 6, 8 at 358 (12); 5 at 396 (25); 3 at 412 (4) |
+| One worker killed | 2 at 12 (8); 5 at 28 (5); all nine at 70.8 (6); 1, 8 at 270.6 (8); 9 at 409.9 (6) |
+| Paused | Coordinators: 6 at 88 (14); 8 at 398.5 (12). One worker: 7 at 89.8 (14); 4 at 208.5 (7); 5 at 268 (15) |
+| Empty disk | Coordinator of 2 at 118, which loses its pending share; one worker of 4, 9 at 119, and of 1 at 319.5; all three processes of 6 at 446 |
+| Old disk | Coordinator of 8 at 172; one worker of 5 at 174; coordinator of 7 at 318, with `--restored` |
+| Power loss | Both nodes of 6 at 188 (6); one worker of 1 at 189 (6) |
+| Partitions | 7, 8, 9 at 140 (18); 4, 6 cannot send at 292 (16); one worker each of 2, 5, 8 at 338 (14) |
+| Only in the first run, and in run 6 on one machine | The newcomer's coordinator with an empty disk; three regions apart; a power loss of two operators; both workers of one operator with empty disks; all processes killed; further pauses and kills; and the time for a rotation within the new roster |
