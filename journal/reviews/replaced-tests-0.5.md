@@ -113,3 +113,6 @@ The plan of the expected failure on early exclusions has also moved to a file, a
 | `a retired roster cannot rewind a client` | Two more assertions |
 | The simulator's liars | They also hide their highest round and their halt from a returning operator. A tactic that they use in turn starts again in each epoch. |
 | The simulator's roster change | A member's replica gets the last header, as in the product. |
+
+After that review, `each withdrawal across a roster change is paid once` failed on a second race: the scheduled rotation was adopted before the roster, and the test followed that key.
+It now waits for the header that names the roster, and requires payments under that header's key and the next. It passed twice with the rotation forced first, and twice without forcing.

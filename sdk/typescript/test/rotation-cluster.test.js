@@ -16,19 +16,19 @@ const WALLET_COUNT = 2;
 
 const testOptions = { skip: sqliteSkipReason, timeout: 300_000 };
 
-test("each withdrawal across a rotation is paid once", testOptions, (t) => checkPayments(t, async () => {}));
+test("each withdrawal across a rotation is paid once", testOptions, (t) => checkPayments(t, "next_key_id", async () => {}));
 
 test("each withdrawal across a roster change is paid once", testOptions, async (t) => {
-  const header = await checkPayments(t, async ({ startNewcomer, approveAmendment }) => {
+  // The scheduled rotation can be adopted before the roster.
+  await checkPayments(t, "next_roster_id", async ({ startNewcomer, approveAmendment }) => {
     // Operator 3 becomes operator 2, and the threshold rises from 2 to 3.
     await approveAmendment("--remove-operator", "1", "--replace-operator", `2=${await startNewcomer()}`,
       "--add-operator", await startNewcomer(), "--add-operator", await startNewcomer());
   });
-  assert.ok(header.next_roster_id);
 });
 
-/** Calls `proposeChange` with a new cluster, and pays across the next key. Returns the first header that names it. */
-async function checkPayments(t, proposeChange) {
+/** Calls `proposeChange` with a new cluster, and pays across the next key of the first header that has `changeField`. */
+async function checkPayments(t, changeField, proposeChange) {
   const extraFlags = ["--key-epoch-duration", "20s", "--min-round-size", "1"];
   const cluster = await startCluster({ operatorCount: 3, roundDuration: "1s", extraFlags });
   t.after(() => cluster.stop());
@@ -69,7 +69,7 @@ async function checkPayments(t, proposeChange) {
 
   const observer = new Client(network);
   let header = await observer.waitForRound(1);
-  while (!header.next_key_id) header = await observer.waitForRound(header.round + 1);
+  while (!header[changeField]) header = await observer.waitForRound(header.round + 1);
   const firstLabel = header.next_key_first_label;
   const lateAttempt = sendAttempt("late", { label: firstLabel - 1 }, () => observer.waitForRound(firstLabel - 1));
   async function runWallet(_, wallet) {
@@ -77,7 +77,7 @@ async function checkPayments(t, proposeChange) {
   }
   const [lateStatus] = await Promise.all([lateAttempt, ...Array.from({ length: WALLET_COUNT }, runWallet)]);
   assert.equal(lateStatus, "expired");
-  assert.ok(paidKeyIds.has(network.network_id));
+  assert.ok(paidKeyIds.has(header.key_id));
   // The network file shows only the scheduled end of its key, and a roster change can come before that.
   await observer.waitForRound(network.key_epoch_duration_seconds / network.round_duration_seconds);
   assert.throws(() => new Client(network).encrypt(encodePayload("stale")), VerificationError);
@@ -91,5 +91,4 @@ async function checkPayments(t, proposeChange) {
   const otherStore = await SqlOutbox.open(wrapSqlite(new sqlite.DatabaseSync(":memory:")));
   const verifyRound = createNativeVerifier({ executable: petrelPath });
   await settleRounds(new Client(network), otherStore, lastRound, { verifyRound, allowUnchargedInputs: true });
-  return header;
 }
